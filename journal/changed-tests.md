@@ -74,13 +74,13 @@ timeout, which takes a signal and not just a busy machine, so those tests are un
 
 ## A later reading
 
-Another model, which wrote none of these changes, read the replaced tests that the sections above leave out, up to f6a44b9. They include the simulator's.
+Another model, which wrote none of these changes, read the replaced tests that the sections above leave out, up to a1a56c8. They include the simulator's.
 The verdicts are model-labelled. The corrections in the last column are that reader's own, and only narrow an exception or restore an old value.
 
 | Test | What had been lost | Now |
 |---|---|---|
 | The simulator's check of elections | The end of any fault excused an election for 200 ms, also a client's fault, or a timer of the flood. | Only the end of a partition that held messages between nodes does. |
-| The simulated operator's restart of gateways | After a member change beside one member or after a restore, every unready gateway was restarted. That would hide one that fails to follow its own cluster. | Only a gateway that has never served this cluster is restarted. |
+| The simulated operator's restart of gateways | After a member change beside one member or after a restore, every unready gateway was restarted. That would hide one that fails to follow its own cluster. | A gateway that has served this cluster and heard of a current member is not restarted. A first version omitted the member, and failed seed 9111, whose gateway was cut off until the only node that it knew was removed. |
 | The loss that the simulator accepts after a move | Any `recover` that took 2 s excused a loss, even if every member could answer. | A member must also have been down or stalled, or the network faulty. This still accepts more than the command promises, since such a member may have answered. |
 | `each_past_state_equals_the_one_that_its_record_left` | Half of its 300 records | It has 300 again, with the newer reads and segments. |
 | `a_removed_key_closes_only_its_own_connections` | A node had to close the connection within 20 pings. The shared helper waited until the timeout. | The bound holds again for a node. A gateway with a credential asks a node once a second, so it keeps the wait. |
@@ -98,7 +98,16 @@ The verdicts are model-labelled. The corrections in the last column are that rea
 | `status_verify_and_member_…` | It repeats one refusal. | Any other error fails. `removed_leader_hands_over_…` requires a healthy cluster to accept the first attempt, in simulated time. |
 | `each_later_run_of_a_backlog_…` | 12 runs in place of 10, and a session for each call | The extra runs are the [fix's cost](bug-slow-call-time.md), and the count is exact. The old calls shared a session without naming a `previous`, so one can lawfully be overtaken. With that set-up, call 9 got `call_skipped`, and the others took the same 12 runs. |
 | `slow_calls_that_schedule_tasks_without_keys_…` | One missed time for each call | The second runs still have a record committed beside them, and the counts are exact. |
+| The oracle of consensus states | Versions from 4 must be refused, in place of from 2. | Versions 2 and 3 now exist, and 0 and every later one are still checked. |
 | `a_withdrawal_during_a_pending_check_…`, and the message `new fields of` | A helper, and a new wording | The steps and assertions are the same. |
 
 `session_under_rate_limit` stays looser on purpose: it requires 54 commits where it once required 72, for [this reason](bug-weakened-checks.md#k32).
+So does `check_rivalry` in the consensus tests. It now accepts a rivalry if the recovery lacks the other side's protected write, which is the new rule.
+It reads that write from the node under test, so it would miss a node that protects a write without cause. Every other rivalry is checked as before.
 The tests of reservations and the total of 96 rows have their verdicts above.
+
+### A check that was wrong
+
+Seed 38436 at f6a44b9 failed with a task that was 5.5 s late. Faults had stretched its first run to 1.95 s, so its second got a time 2.9 s ahead. That run took 1.1 s, and its result
+waited the remaining 1.8 s, as [designed](bug-slow-call-time.md). The check assumed that no fault's effect outlasts it by a second. It now pauses after a run of at least 400 ms,
+for the longest wait that the executor allows: twice that run's time, plus 200 ms. Nothing else is excused. The reader wrote this change, and no other has checked it.

@@ -19,7 +19,7 @@ impl World {
         for host in self.get_nodes() {
             self.check_cut_off_node(host);
         }
-        self.get_standalone_gateways().for_each(|host| self.record_ready_epoch(host));
+        self.get_standalone_gateways().for_each(|host| self.record_ready_status(host));
         self.check_task_lateness();
         self.update_fault_budget();
         self.schedule_after(MONITOR_INTERVAL, Self::run_monitor);

@@ -59,6 +59,9 @@ impl World {
             return;
         }
         let replica = self.servers[leader].get_replica().expect("the leader is running");
+        if self.read_clocks(leader).monotonic < replica.observations.slow_result_due_at {
+            return;
+        }
         let history = self.checker.get_history(replica.observations.last_committed.epoch);
         // A size limit blocks tasks.
         if history

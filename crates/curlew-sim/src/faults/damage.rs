@@ -289,11 +289,17 @@ impl World {
     }
 
     /// Restarts each unready gateway whose `--nodes` may be outdated, or that may have missed a restore and can no
-    /// longer hear the new cluster at every old member's address. One that has served this cluster must follow it.
+    /// longer hear the new cluster at every old member's address. One that has served this cluster, and heard of a
+    /// current member, must follow it.
     fn update_gateway_addresses(&mut self) {
         for host in self.get_standalone_gateways() {
-            let epoch = self.servers[host].process.as_ref().and_then(|process| process.gateway.ready_epoch);
-            let has_served = epoch.is_some_and(|epoch| self.checker.is_of_current_cluster(epoch));
+            let process = self.servers[host].process.as_ref();
+            let has_served =
+                process.and_then(|process| process.gateway.ready_status.as_ref()).is_some_and(|status| {
+                    let mut members = status.members.iter().map(|member| parse_host(&member.name));
+                    self.checker.is_of_current_cluster(status.epoch)
+                        && members.any(|member| self.faults.members.contains(&member))
+                });
             let may_be_outdated = !self.config.lists_spare || self.checker.is_restored();
             if may_be_outdated && !has_served && !self.is_gateway_ready(host) {
                 self.restart_process(host, Exit::Kill, Duration::from_millis(10));

@@ -65,8 +65,8 @@ pub(crate) struct Socket {
 
 pub(crate) struct Gateway {
     pub core: Core,
-    /// The epoch in which the monitor last saw it ready.
-    pub ready_epoch: Option<curlew_types::Epoch>,
+    /// Its status when the monitor last saw it ready.
+    pub ready_status: Option<curlew_protocol::link::NodeStatus>,
     pub sockets: BTreeMap<ConnectionId, Socket>,
     /// The connections that their clients closed in the current step. The core may have closed them too.
     closed_connections: BTreeSet<ConnectionId>,
@@ -124,7 +124,7 @@ impl World {
         let (sockets, closed_connections, inbox, links, requests) = Default::default();
         Gateway {
             core,
-            ready_epoch: None,
+            ready_status: None,
             sockets,
             closed_connections,
             inbox,
@@ -135,12 +135,12 @@ impl World {
         }
     }
 
-    pub fn record_ready_epoch(&mut self, host: HostId) {
+    pub fn record_ready_status(&mut self, host: HostId) {
         let now = self.read_clocks(host).monotonic;
         let Some(process) = &mut self.servers[host].process else { return };
         let status = process.gateway.core.get_status(now);
         if status.ready {
-            process.gateway.ready_epoch = Some(status.epoch);
+            process.gateway.ready_status = Some(status);
         }
     }
 

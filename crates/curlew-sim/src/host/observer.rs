@@ -22,6 +22,10 @@ const REASONS: [(&str, Path); 4] = [
     ("its disk is old", Path::OldDiskDetected),
     ("its files are copies", Path::CopiedFilesDetected),
 ];
+/// Only a fault makes a run this long. The wait of a shorter one's result ends within the allowed lateness of tasks.
+const MIN_PROLONGED_RUN_TIME: Duration = Duration::from_millis(400);
+/// Covers the executor's own margins for that wait, and the commit.
+const SLOW_RESULT_MARGIN: Duration = Duration::from_millis(200);
 
 /// What has been seen of one process of a node.
 #[derive(Default)]
@@ -31,6 +35,8 @@ pub(crate) struct Observations {
     pub settled_at: Duration,
     /// When it was last the only voter, and so a majority by itself.
     pub sole_voter_at: Duration,
+    /// Until when, by its monotonic clock, the result of a run that a fault had prolonged may wait for its `ctx.now`.
+    pub slow_result_due_at: Duration,
     pub is_ready: bool,
     pub is_serving: bool,
     pub is_ready_to_exit: bool,
@@ -44,6 +50,15 @@ pub(crate) struct Observations {
     /// The jobs that it has sent to the speculation worker.
     pub worker_job_count: usize,
     last_permit_term: Option<Term>,
+}
+
+impl Observations {
+    /// Notes that the executor takes a worker's result at `now`. That may wait for twice its `run_time`.
+    pub fn record_slow_result(&mut self, now: Duration, run_time: Duration) {
+        if run_time >= MIN_PROLONGED_RUN_TIME {
+            self.slow_result_due_at = self.slow_result_due_at.max(now + 2 * run_time + SLOW_RESULT_MARGIN);
+        }
+    }
 }
 
 impl World {

@@ -76,8 +76,13 @@ pub(crate) struct Replica {
     /// The last clock that the executor has taken, and what it showed at the executor's last step.
     executor_clock: Option<ClockOffset>,
     executor_time_ms: u64,
-    /// That time for each job that waits for the speculation worker.
-    job_times_ms: VecDeque<u64>,
+    executor_step_at: Duration,
+    /// That time and the monotonic one, for each job that waits for the speculation worker.
+    job_times: VecDeque<(u64, Duration)>,
+    /// When the job of each slow result in the executor's inbox was sent, by the monotonic clock.
+    slow_job_starts: VecDeque<Duration>,
+    /// The same for the job that the worker ran last.
+    last_job_start: Duration,
     /// The nodes that the transport has connections to.
     peers: BTreeSet<HostId>,
     pub(super) links: BTreeMap<LinkId, LinkAddress>,
@@ -94,7 +99,12 @@ impl Replica {
 
     /// Reads the clock that the executor will have in a step that takes `input_limit` inputs.
     fn follow_executor_clock(&mut self, now: Duration, input_limit: usize) {
+        self.executor_step_at = now;
         for input in self.executor.inbox.iter().take(input_limit) {
+            if let ExecutorInput::SlowCallFinished(_) = input {
+                let sent_at = self.slow_job_starts.pop_front().expect("each result has a job");
+                self.observations.record_slow_result(now, now - sent_at);
+            }
             if let ExecutorInput::SetClock(clock) = input {
                 self.executor_clock = Some(*clock);
             }
@@ -169,7 +179,10 @@ impl World {
             outbox: Outbox::new(config.name.clone()),
             executor_clock: None,
             executor_time_ms: 0,
-            job_times_ms: VecDeque::new(),
+            executor_step_at: Duration::ZERO,
+            job_times: VecDeque::new(),
+            slow_job_starts: VecDeque::new(),
+            last_job_start: Duration::ZERO,
             peers: BTreeSet::new(),
             links: BTreeMap::new(),
             relays: BTreeMap::new(),
@@ -210,7 +223,11 @@ impl World {
         let mut job_time_ms = None;
         match kind {
             ThreadKind::Executor => replica.follow_executor_clock(now.monotonic, input_limit),
-            ThreadKind::SpeculationWorker => job_time_ms = replica.job_times_ms.pop_front(),
+            ThreadKind::SpeculationWorker => {
+                if let Some((time_ms, sent_at)) = replica.job_times.pop_front() {
+                    (job_time_ms, replica.last_job_start) = (Some(time_ms), sent_at);
+                }
+            }
             _ => {}
         }
         let outbox = &mut replica.outbox;
@@ -297,9 +314,14 @@ impl World {
         }
         match output {
             Output::Router(input) => enqueue!(replica.router, input, ThreadKind::Router),
-            Output::Executor(input) => enqueue!(replica.executor, input, ThreadKind::Executor),
+            Output::Executor(input) => {
+                if matches!(input, ExecutorInput::SlowCallFinished(_)) {
+                    replica.slow_job_starts.push_back(replica.last_job_start);
+                }
+                enqueue!(replica.executor, input, ThreadKind::Executor)
+            }
             Output::SpeculationWorker(job) => {
-                replica.job_times_ms.push_back(replica.executor_time_ms);
+                replica.job_times.push_back((replica.executor_time_ms, replica.executor_step_at));
                 enqueue!(replica.speculation_worker, job, ThreadKind::SpeculationWorker)
             }
             Output::Driver(input) => enqueue!(replica.driver, input, ThreadKind::Driver),
