@@ -1,0 +1,11 @@
+# A node that was paused during `recover` founded the epoch alone
+
+**Found by** the simulator, in seed 94007 of 100,000 at f6a44b9. It was not shown on real processes.
+
+**How it showed.** All directories had moved, and all three nodes were up. The node that got `curlew recover` was paused 8 ms later, for 2.7 s. As it resumed, it founded
+an epoch with itself as the only voter. Its clock was wrong, so records got a time 533 ms ahead. Had its log been older than another's, acknowledged writes would have been lost.
+
+**Cause,** from the trace and by reading. `advance_recovery` ends its survey 2 s after the command began. The node's own pause counts towards that, and the
+members count as silent before it has heard them again.
+
+**Open.** No fix has been tried, and no test shows it yet. The survey could start again after a gap in the node's own loop.
