@@ -1,12 +1,14 @@
 //! Every member has answered the node that runs `curlew recover`, but one has not yet answered the
 //! founder. A history that started now would take writes without awaiting that member.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use curlew_protocol::admin::AdminRequest;
 
 use super::{ms, run_scenario};
 use crate::coverage::Path;
-use crate::host::Exit;
-use crate::network::Closure;
+use crate::host::{Exit, ThreadKind};
+use crate::network::{Closure, list_routes};
 
 #[test]
 fn the_founder_waits_for_the_members_that_answered_the_operator() {
@@ -29,4 +31,36 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
         assert_eq!(world.checker.coverage.get_count(Path::EpochChanged), 0);
         world.open_routes(&reports);
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node that is paused during `recover` founds the epoch alone")]
+fn a_pause_of_the_asked_node_makes_no_member_count_as_lost() {
+    let has_recovered_alone = AtomicBool::new(false);
+    run_scenario(|world, members: [_; 3]| {
+        (world.checker.may_change_epoch, world.checker.is_loss_accepted) = (true, true);
+        for host in members {
+            world.restart_process(host, Exit::PowerLoss, ms(1));
+            let disk = &world.servers[host].disk;
+            disk.restore_image(&disk.capture_image(), false);
+        }
+        world.run_for(ms(500));
+        // The members' answers are in flight when the pause begins.
+        let answers = list_routes(&members[1..], &members[..1]);
+        world.close_routes(&answers, Closure::Hold);
+        world.send_admin_request(members[0], AdminRequest::Recover {}, |_, _| {});
+        world.run_for(ms(20));
+        world.stall_threads(members[0], &ThreadKind::ALL, ms(2700));
+        world.open_routes(&answers);
+        for _ in 0..3000 {
+            world.run_for(ms(1));
+            let status = world.get_node_status(members[0]);
+            let voter_count = status.membership.get_members().filter(|member| member.is_voter).count();
+            has_recovered_alone.fetch_or(voter_count == 1 && status.writable.is_some(), Ordering::Relaxed);
+        }
+    });
+    assert!(
+        !has_recovered_alone.into_inner(),
+        "known issue: a node that is paused during `recover` founds the epoch alone"
+    );
 }
