@@ -8,4 +8,6 @@ an epoch with itself as the only voter. Its clock was wrong, so records got a ti
 **Cause,** from the trace and by reading. `advance_recovery` ends its survey 2 s after the command began. The node's own pause counts towards that, and the
 members count as silent before it has heard them again.
 
-**Open.** No fix has been tried. `a_pause_of_the_asked_node_makes_no_member_count_as_lost` is expected to fail. The survey could start again after a gap in the node's own loop.
+**Fix.** The survey counts only the time in which the node has run, as the election timers do. A pause that outlasts the command's timeout fails it, and changes nothing.
+
+**Test.** `sim::a_pause_of_the_asked_node_makes_no_member_count_as_lost`, which was expected to fail before the fix.

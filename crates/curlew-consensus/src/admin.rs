@@ -30,8 +30,10 @@ enum Step {
         is_started: bool,
     },
     /// `request` is what this operation has last asked of a founder.
+    /// `survey_deadline` is in `run_time`, so a pause of this node makes no member count as lost.
     Recover {
         request: Option<RecoveryRequest>,
+        survey_deadline: Duration,
     },
     Change(MemberChange),
 }
@@ -66,7 +68,9 @@ impl Consensus {
     /// Starts a new epoch from the newest log among the members that answer. **Committed entries that
     /// only the others hold are lost.** It succeeds when the new epoch has been founded.
     pub fn recover(&mut self, now: Duration, id: u64) {
-        self.start_operation(now, id, Step::Recover { request: None });
+        self.advance_time(now);
+        let survey_deadline = self.run_time + RECOVERY_SURVEY_TIMEOUT;
+        self.start_operation(now, id, Step::Recover { request: None, survey_deadline });
     }
 
     fn start_operation(&mut self, now: Duration, caller_id: u64, step: Step) {
@@ -100,7 +104,9 @@ impl Consensus {
                 }
                 _ if !self.is_identity_durable() => None,
                 Step::Initialize { is_started } => self.advance_initialization(&views, is_started),
-                Step::Recover { request } => self.advance_recovery(&views, started_at, request),
+                Step::Recover { request, survey_deadline } => {
+                    self.advance_recovery(&views, *survey_deadline, request)
+                }
                 Step::Change(change) => self.advance_change(request_id, change),
             };
             if let Some(result) = progress {
@@ -164,7 +170,7 @@ impl Consensus {
     fn advance_recovery(
         &mut self,
         views: &Views,
-        started_at: Duration,
+        survey_deadline: Duration,
         request: &mut Option<RecoveryRequest>,
     ) -> Progress {
         let history = self.newest_membership.history;
@@ -180,7 +186,7 @@ impl Consensus {
         let is_survey_complete = match request {
             // A member that has answered may hold the newest log, and may have founded the new history already.
             Some(request) => silent_names.iter().all(|name| request.silent_names.contains(name)),
-            None => silent_names.is_empty() || self.now >= started_at + RECOVERY_SURVEY_TIMEOUT,
+            None => silent_names.is_empty() || self.run_time >= survey_deadline,
         };
         match founder {
             Err(AdminError::RecoveryNotNeeded) => Some(Err(AdminError::RecoveryNotNeeded)),

@@ -1,8 +1,6 @@
 //! Every member has answered the node that runs `curlew recover`, but one has not yet answered the
 //! founder. A history that started now would take writes without awaiting that member.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use curlew_protocol::admin::AdminRequest;
 
 use super::{ms, run_scenario};
@@ -34,9 +32,7 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node that is paused during `recover` founds the epoch alone")]
 fn a_pause_of_the_asked_node_makes_no_member_count_as_lost() {
-    let has_recovered_alone = AtomicBool::new(false);
     run_scenario(|world, members: [_; 3]| {
         (world.checker.may_change_epoch, world.checker.is_loss_accepted) = (true, true);
         for host in members {
@@ -56,11 +52,7 @@ fn a_pause_of_the_asked_node_makes_no_member_count_as_lost() {
             world.run_for(ms(1));
             let status = world.get_node_status(members[0]);
             let voter_count = status.membership.get_members().filter(|member| member.is_voter).count();
-            has_recovered_alone.fetch_or(voter_count == 1 && status.writable.is_some(), Ordering::Relaxed);
+            assert!(voter_count != 1 || status.writable.is_none(), "the paused node founded the epoch alone");
         }
     });
-    assert!(
-        !has_recovered_alone.into_inner(),
-        "known issue: a node that is paused during `recover` founds the epoch alone"
-    );
 }
