@@ -17,6 +17,9 @@ The gateway cannot tell a backlog that ends in `authenticate` from new calls tha
 
 **Cost.** UG3 is open again, as in the last release: an upload restarts if its token expires and seconds of small calls precede the new one. A longer token avoids that.
 `small_calls_between_an_upload_and_its_new_token_get_progress_and_run` is expected to fail.
-By reading, a client without a new token still stays suspended for as long as its calls keep arriving in parts of 4 KiB or more, under 10 s apart. That was not tried.
+
+**Still open.** A client without a new token stays suspended for as long as its calls keep arriving in parts of 4 KiB or more, under 10 s apart, since each such part restarts the 10 s.
+A model developer found that by reading. `tokens::large_calls_do_not_keep_a_connection_without_a_token_suspended` shows it in simulated time, and is expected to fail.
+It was not run on real processes, and no fix was tried.
 
 **Test.** `tokens::frequent_calls_do_not_keep_a_connection_without_a_token_suspended`.

@@ -110,4 +110,16 @@ The tests of reservations and the total of 96 rows have their verdicts above.
 
 Seed 38436 at f6a44b9 failed with a task that was 5.5 s late. Faults had stretched its first run to 1.95 s, so its second got a time 2.9 s ahead. That run took 1.1 s, and its result
 waited the remaining 1.8 s, as [designed](bug-slow-call-time.md). The check assumed that no fault's effect outlasts it by a second. It now pauses after a run of at least 400 ms,
-for the longest wait that the executor allows: twice that run's time, plus 200 ms. Nothing else is excused. The reader wrote this change, and no other has checked it.
+for the longest wait that the executor allows: twice that run's time, plus 200 ms. Nothing else is excused. The reader wrote this change, and the next section judges it.
+
+## A third reading
+
+A third model, which wrote none of these changes, read their diffs and ran no seed. The verdicts are model-labelled.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The simulator's pause of the lateness check (95d0b0b) | Justified, but looser than the old check and than it needs to be | The bound follows `finish_run`, which lets a result wait for twice its run time plus 20 ms, so the old check refused designed behaviour. But the pause covers every task, not only the one that waits. It also follows any slow result of 400 ms, even a mutation's or one that waits for no time, and nothing asserts that a fault caused that duration. Another cause of lateness would go unseen during the pause, and be caught only if a task is still late after it. |
+| Six tests of `security::link_budget`, deleted by fb2047f | Justified, with a loss of coverage | They tested a budget that a382b02 lacks, and that [was removed](bug-link-budget-loop.md). Five demanded that a link closes, which was the bug. The sixth would now pass trivially. Direct subscriptions have a test of the peak memory that is expected to fail. Relayed links, watches, waiting history reads and identities are unbounded again, and have no test. |
+| `a_node_accepts_no_more_links_than_it_has_memory_for`, moved by fb2047f | As strict | It has the same 32 links and the same assertion. |
+| Tests of reservations (c954e43) | As strict | They have the steps and exact values from before 4f01557 again, which supersedes their row above. A first conflict no longer reserves, on purpose. Two new tests assert that, and the earlier reservation of a procedure that has conflicted twice. |
+| `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies` (c954e43) | As strict | The helper has the same run times and end, and the test still demands ten occurrences. |

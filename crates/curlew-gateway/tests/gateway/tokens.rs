@@ -514,6 +514,28 @@ fn frequent_calls_do_not_keep_a_connection_without_a_token_suspended() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: large calls keep a connection without a token suspended")]
+fn large_calls_do_not_keep_a_connection_without_a_token_suspended() {
+    // Sends a call in two parts every 5 s, for two minutes or until the connection closes.
+    let is_closed = |part_bytes: usize| {
+        let mut simulation = upload_past_expiry();
+        let args = Payload::from_value(&json!({ "text": "x".repeat(2 * part_bytes) })).unwrap();
+        (10..34).any(|id| {
+            let query = ClientFrame::Query { id, name: "readSeq".into(), args: args.clone(), after: None };
+            let mut message = simulation.encode_message(0, &query);
+            simulation.send_encoded(0, &mut message[..part_bytes]);
+            simulation.run_for_ms(10);
+            simulation.send_encoded(0, &mut message[part_bytes..]);
+            let transcript = simulation.read_transcript(0, 4_990);
+            assert!(transcript.is_empty() || transcript == ["closed token_expired"], "{transcript:?}");
+            !transcript.is_empty()
+        })
+    };
+    assert!(is_closed(1_000));
+    assert!(is_closed(5_000), "known issue: large calls keep a connection without a token suspended");
+}
+
+#[test]
 fn occasional_calls_do_not_keep_a_connection_without_a_token_suspended() {
     let mut simulation = upload_past_expiry();
     for id in 10..25 {

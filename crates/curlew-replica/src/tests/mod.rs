@@ -5,6 +5,7 @@ mod executor;
 mod export;
 mod load_failures;
 mod query_queue;
+mod room_access;
 mod router;
 mod slow_calls;
 mod speculation;
@@ -250,9 +251,13 @@ fn deploy_application(mut state: State) -> State {
 }
 
 /// Deploys `APPLICATION` in the call `call_id`. Its stored code starts with `code_prefix`, which the deploy does not run.
-fn deploy_with_prefix(mut state: State, code_prefix: &str, call_id: u64) -> State {
+fn deploy_with_prefix(state: State, code_prefix: &str, call_id: u64) -> State {
+    deploy_source(state, APPLICATION, code_prefix, call_id)
+}
+
+fn deploy_source(mut state: State, source: &str, code_prefix: &str, call_id: u64) -> State {
     let directory = tempfile::tempdir().unwrap();
-    std::fs::write(directory.path().join("app.ts"), APPLICATION).unwrap();
+    std::fs::write(directory.path().join("app.ts"), source).unwrap();
     let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
     let mut interpreter = Interpreter::new(TestHost(|_: &str| {}));
     let manifest = interpreter.describe_bundle(&bundle.code, &bundle.source_map).unwrap();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
 use curlew_script::{Host, Interpreter, LogLevel};
-use curlew_state::{Batch, Origin, State};
+use curlew_state::{Batch, Origin, SizeLimit, State};
 use curlew_types::{
     Arguments, Auth, CallError, CallId, Dialect, ErrorOutcome, LogIndex, Payload, SessionCall, SessionId,
     SystemCode, Term,
@@ -40,7 +40,7 @@ impl Host for ClockHost {
     }
 }
 
-fn create_interpreter(clock: Rc<Cell<Duration>>) -> SharedInterpreter {
+pub(super) fn create_interpreter(clock: Rc<Cell<Duration>>) -> SharedInterpreter {
     Rc::new(Interpreter::new(ClockHost(clock)).into())
 }
 
@@ -268,6 +268,31 @@ fn slow_work_whose_reads_keep_moving_runs_serially() {
 fn slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread() {
     let serial_time = run_task_with_moving_reads().serial_time.get();
     assert!(serial_time == SLOW_TIME, "known issue: slow work whose reads keep moving delays all others");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow task that the data limit blocks delays all others")]
+fn a_slow_task_at_the_data_limit_takes_only_a_trial_on_the_executors_thread() {
+    let run_task = |free_bytes: u64| {
+        let mut leader = Leader::start();
+        // A recurring task frees no space when it commits.
+        leader.send_call(create_json_call("scheduleRecurringSpin", 3, 1, r#"{"everyMs":1000}"#));
+        let version = leader.state.publish();
+        let limit = SizeLimit { max_data_bytes: version.data_bytes() + free_bytes, ..version.size_limit() };
+        leader.send_input(ExecutorInput::SetSizeLimit(limit));
+        // The first occurrence is due at 1 s. Its retry and the second occurrence follow after 2 s.
+        while leader.now < Duration::from_millis(1_800) {
+            if leader.jobs.is_empty() { leader.advance_time(SLOW_TIME) } else { leader.run_job() }
+        }
+        (leader.task_outcomes.len(), leader.serial_time.get())
+    };
+    assert_eq!(run_task(1 << 20), (1, SLOW_TIME));
+    let (commit_count, serial_time) = run_task(0);
+    assert!(commit_count == 0 && serial_time >= SLOW_TIME, "the task did not start, or was not blocked");
+    assert!(
+        serial_time == SLOW_TIME,
+        "known issue: a slow task that the data limit blocks delays all others"
+    );
 }
 
 #[test]

@@ -206,3 +206,27 @@ fn a_past_state_outlasts_many_writes_in_a_scanned_range() {
         "known issue: a scan over more than 1,024 later writes has no past state"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: earlier writes count toward the scan limit of a past state")]
+fn a_past_state_outlasts_many_earlier_writes_in_a_scanned_range() {
+    let count_past_rows = |row_count: usize| {
+        let mut fixture = create_guarded_fixture();
+        let seq = fixture.drain().seq().next();
+        fixture.execute(|transaction| {
+            for id in 0..row_count {
+                transaction.insert_json("jobs", json!({ "id": id, "zone": 1 })).unwrap();
+            }
+        });
+        // The only record after `seq` writes to another table.
+        fixture.execute(|transaction| transaction.insert_json("notes", json!({ "text": "x" })).unwrap());
+        fixture.drain().read_past_state(seq, |past| {
+            past.scan_json("jobs", &ScanOptions { limit: Some(1), ..ScanOptions::default() }).len()
+        })
+    };
+    assert_eq!(count_past_rows(900), Some(1));
+    assert!(
+        count_past_rows(1_100).is_some(),
+        "known issue: earlier writes count toward the scan limit of a past state"
+    );
+}
