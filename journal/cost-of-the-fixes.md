@@ -20,4 +20,36 @@ No run had a violation or a failed call. The host took CPU from the third pair (
 | `failover`, late share | 0.063%, 0.098%, (0.88%) | 0.053%, 0.050%, (0.92%) |
 
 The two undisturbed pairs show no cost on the main job. Not measured: 60 million rows, where each checkpoint now reads the files that it shares; hot rooms, whose write
-threads lost their low priority; bursts of tasks; and the fixes after d4a16f2. Each `bug-*.md` names its own costs in availability and format.
+threads lost their low priority; and bursts of tasks.
+
+## The later fixes
+
+The same commands ran on the same kind of machine, again alternately and three times each. No run had a violation.
+
+| `failover` | a382b02 | 044acf9 |
+|---|--:|--:|
+| Write p99, ms | 14.1, 11.9, 12.2 | 11.3, 11.6, 12.9 |
+| Read p99, ms | 11.2, 7.9, 7.1 | 7.2, 5.5, 8.0 |
+| Late share | 0.19%, 0.053%, 0.064% | 0.069%, 0.030%, 0.058% |
+
+| `peak` | a382b02 | 9f16164 |
+|---|--:|--:|
+| Write p99, ms | 17.5, 30.3, 13.8 | 22.1, 22.7, 20.8 |
+| Read p99, ms | 10.3, 21.4, 7.1 | 14.0, 14.6, 12.7 |
+| Server cores | 12.3, 12.2, 12.1 | 12.7, 12.5, 12.6 |
+
+The host took CPU from all six runs of `peak` (190 to 310 s of waiting for a core), so their latencies are several times those above, and neither show nor rule out a cost.
+The servers used about 3% more CPU in each pair.
+
+Other costs, from single runs on a busy machine or from the design:
+
+| Fix | Cost |
+|---|---|
+| Times in order (K10) | A slow call that reads the time takes about a quarter longer, and sometimes runs twice. |
+| Reservations (K22) | At a round trip of 50 ms, contended slow calls committed 95 times, against 224. |
+| Last permitted events (K12) | Up to 8 MiB and one old bundle on each node. |
+| Deploys that change tasks (K23) | Tasks take twice their memory until the deploy ends. |
+| Default data limit (K25) | 5.9 GiB in place of 8.8 on 16 GiB, and 15.3 in place of 19.5 on 32. |
+| Formats | Batch version 5, hard state versions 2 and 3, cursors that name a branch, and new peer and link protocols. |
+
+Each `bug-*.md` names its own costs in availability and format.
