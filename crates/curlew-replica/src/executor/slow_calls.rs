@@ -101,6 +101,13 @@ pub struct SlowResult {
     pub(super) task: Option<DueTask>,
 }
 
+impl SlowResult {
+    /// Returns the task's attempt that it ran and the time that this saw, if the result depends on that time.
+    pub fn get_timed_task(&self) -> Option<(&DueTask, u64)> {
+        self.task.as_ref().zip(self.required_time_ms)
+    }
+}
+
 /// How the executor is to treat a call that passes admission.
 pub(super) enum Turn {
     /// It may move the call to a worker, or make it wait for being large.
