@@ -42,11 +42,18 @@ And the executor told an overdue run by the clock, which would have recorded a s
 In the tester's script, all 96 queries then succeeded, where 95% had been rejected. The cost: waiting calls hold their threads, and a mutation that runs alone can delay all writes for one more call's time.
 With 16 callers of 100 MB on a machine with a load average of over 100, the slowest small query took 1.6 s in place of 0.2, and none was refused. Large mutations also wait behind large queries: 4 committed and 4 were rejected, against 16 and 34.
 
-**Open.** A call that has waited 8 s is still rejected, which spends a task's attempt. It takes over eight large calls of nearly a second each. `a_call_is_not_rejected_for_the_memory_of_many_slow_calls` is expected to fail.
+A call that has waited 8 s [is refused](bug-memory-wait-rejects-call.md).
 
 `large_queries_that_fit_the_node_together_are_not_rejected` was expected to fail. `concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit` waited for a rejection, and now requires none, and a peak resident size within the limit.
 
 ## Open: a follower's copies of the top level
 
-Only the leader checks them. Its peers' reports could carry their limits, but a node that joins later, or restarts with less memory, would still have to load the stored bundle. Nothing was built.
+Only the leader checks them. No small fix is sound:
+
+| Option | Why not |
+|---|---|
+| Check against the replicated size limit, which has the least memory of the voters | It lacks their thread counts and the nodes that do not vote. It also cannot cover a node that joins later, or restarts with less memory. |
+| Let the follower refuse to load the bundle | It would fail every query, and every write once it leads, although the copies may fit in practice. |
+| Let the follower use fewer interpreters | This is sound, but the thread pools have a fixed size. Resizing them at each deploy is a feature. |
+
 `a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_a_follower` is expected to fail.

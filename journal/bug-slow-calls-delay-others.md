@@ -44,6 +44,8 @@ That left 6 of 46, because each call took three runs on the worker in place of t
 
 **Open.** If the reserved run reads other rows than the run before it, and those change too, the call runs on the executor's thread. What it will read is not known before it runs, and further
 reservations would delay the same writers again without a bound. Built-in commands and deploys ignore reservations, with the same result.
+A call whose next reads are unknown can commit for certain only if every writer waits during one run. Reserving the union of its earlier reads fails for the test's cursor, which names a new row each time. Reserving whole tables was TE7.
+Refusing the call instead would starve it, and a task for ever. So the serial run stays, as the one bounded way to finish.
 
 **Cost.** Second runs take their turns one at a time. Each write during a reservation is checked against it, and a call that waits runs twice.
 

@@ -61,3 +61,8 @@ pub(crate) fn choose_share(catalog: &Catalog, call: &Call) -> Share {
         share => share,
     }
 }
+
+/// Returns whether a run ended with `error` because the node had no memory for it, which says nothing about the work.
+pub(crate) fn is_overloaded(error: &CallError) -> bool {
+    error.system_code() == Some(SystemCode::Overloaded)
+}

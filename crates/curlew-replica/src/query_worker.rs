@@ -11,6 +11,7 @@ use curlew_types::{Arguments, Auth, CallError, CallResult, EndedBranches, Proced
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::call::is_overloaded;
 use crate::call::{check_call, choose_share};
 use crate::executor::BlamedWork;
 use crate::failure_log::FailureLog;
@@ -113,7 +114,8 @@ impl QueryWorker {
         let evaluation = interpreter.run_with_shared_limit(|interpreter| {
             request.evaluate(interpreter, &mut self.random, blamed_work)
         });
-        let evaluation = evaluation.map_err(|error| request.work.clone().refuse(error, outbox)).ok()?;
+        let evaluation =
+            evaluation.flatten().map_err(|error| request.work.clone().refuse(error, outbox)).ok()?;
         for (room, error) in &evaluation.refused {
             self.failure_log.log_call_failure(request.time_ms, room, error);
         }
@@ -149,25 +151,30 @@ impl QueryRequest {
         interpreter: &mut Interpreter,
         random: &mut ChaCha8Rng,
         blamed_work: &BlamedWork,
-    ) -> Authorization {
+    ) -> Result<Authorization, CallError> {
         let mut evaluator =
             RuleEvaluator { version: &self.version, time_ms: self.time_ms, interpreter, random, blamed_work };
-        let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms);
+        let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms)?;
         let query = self.call.as_ref().filter(|_| refused.is_empty());
         let query_result = query.map(|(name, arguments)| {
             let id = WorkId::from_hash(("query", &self.auth.subject, name, &arguments.payload));
             blamed_work.run_unless_blamed(id, || self.run_query(name, arguments, interpreter, random))
         });
+        if let Some(Err(error)) = &query_result
+            && is_overloaded(error)
+        {
+            return Err(error.clone());
+        }
         let is_join = matches!(self.work, QueryWork::Authorize(_));
         let ended_branches =
             if is_join { self.version.read_ended_branches() } else { EndedBranches::default() };
-        Authorization {
+        Ok(Authorization {
             cursor: self.version.cursor(),
             ended_branches,
             refused,
             has_dependencies,
             query_result,
-        }
+        })
     }
 
     fn run_query(

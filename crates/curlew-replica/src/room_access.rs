@@ -10,6 +10,7 @@ use curlew_types::{AccessDecision, Auth, CallError, Cursor, Position, RoomAddres
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::call::is_overloaded;
 use crate::executor::BlamedWork;
 use crate::failure_log::FailureLog;
 use crate::{Outbox, ReplyAddress, WorkId};
@@ -28,16 +29,17 @@ pub(crate) struct RuleEvaluator<'a> {
 
 impl RuleEvaluator<'_> {
     /// Returns the `rooms` that refuse `auth`, and whether the verdict of any other has dependencies.
-    /// Past [`MAX_REFUSAL_BYTES`], an error keeps only its code.
+    /// Past [`MAX_REFUSAL_BYTES`], an error keeps only its code. It fails if the node has no memory for a rule.
     pub fn check_rooms(
         &mut self,
         auth: &Auth,
         rooms: &[RoomAddress],
-    ) -> (Vec<(RoomAddress, CallError)>, bool) {
+    ) -> Result<(Vec<(RoomAddress, CallError)>, bool), CallError> {
         let (mut refused, mut has_dependencies, mut refusal_bytes) = (Vec::new(), false, 0);
         for room in rooms {
             match self.check_room(auth, room) {
                 Ok(dependencies) => has_dependencies |= !dependencies.is_empty(),
+                Err(error) if is_overloaded(&error) => return Err(error),
                 Err(error) if refusal_bytes < MAX_REFUSAL_BYTES => {
                     refusal_bytes += error.size_bytes();
                     refused.push((room.clone(), error));
@@ -52,7 +54,7 @@ impl RuleEvaluator<'_> {
                 }
             }
         }
-        (refused, has_dependencies)
+        Ok((refused, has_dependencies))
     }
 
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
@@ -140,18 +142,20 @@ impl AccessJob {
     ) -> AccessResults {
         let (cursor, time_ms) =
             (evaluator.version.cursor(), evaluator.time_ms.max(evaluator.version.time_ms()));
-        let (mut has_timed_out, mut refusal_bytes) = (false, 0);
+        let (mut is_out_of_time, mut refusal_bytes) = (false, 0);
         let mut run_check = |check @ AccessCheck { auth, room, .. }: &AccessCheck| {
             // A job has little more than one time limit, and its answer is bounded.
-            if has_timed_out || refusal_bytes >= MAX_REFUSAL_BYTES {
+            if is_out_of_time || refusal_bytes >= MAX_REFUSAL_BYTES {
                 return Err(AccessVerdict::Postponed);
             }
             evaluator.check_room(auth, room).map_err(|error| {
                 failure_log.log_call_failure(time_ms, room, &error);
-                has_timed_out = is_timeout(&error);
+                is_out_of_time = is_timeout(&error) || is_overloaded(&error);
                 refusal_bytes += error.size_bytes();
-                if has_timed_out {
+                if is_timeout(&error) {
                     AccessVerdict::Failed
+                } else if is_overloaded(&error) {
+                    AccessVerdict::Postponed
                 } else {
                     AccessVerdict::Refused(evaluator.find_withdrawal(check), error)
                 }

@@ -272,7 +272,10 @@ impl EvaluatedBundle {
         let evaluate = |globals| Self::evaluate(host, globals, &bundle.code, &bundle.source_map, deadline);
         evaluate(Globals::Current).or_else(|error| match error.system_code() {
             Some(
-                SystemCode::TimeLimitExceeded | SystemCode::MemoryLimitExceeded | SystemCode::Unavailable,
+                SystemCode::TimeLimitExceeded
+                | SystemCode::MemoryLimitExceeded
+                | SystemCode::Overloaded
+                | SystemCode::Unavailable,
             ) => Err(error),
             _ => evaluate(Globals::FirstRelease).map_err(|_| error),
         })

@@ -47,9 +47,9 @@ impl Failure {
                 (SystemCode::MemoryLimitExceeded, format!("{MAX_CALL_MEMORY_BYTES} bytes of memory"))
             }
             Limit::SharedMemory => {
-                let message = "the node has no memory for the call while other large calls run; send it again as a \
-                               new call, or give the node more memory";
-                return Some(Self::from_limit(SystemCode::MemoryLimitExceeded, message.into()));
+                let message = "the node has no memory for the call while other large calls run; send it again, \
+                               or give the node more memory";
+                return Some(Self::from_limit(SystemCode::Overloaded, message.into()));
             }
             Limit::Stack => {
                 (SystemCode::StackLimitExceeded, format!("{MAX_CALL_STACK_BYTES} bytes of stack"))

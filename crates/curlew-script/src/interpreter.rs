@@ -186,9 +186,15 @@ impl Interpreter {
         });
         let mut publish_result = Ok(());
         if result.is_ok() && transaction.has_tracked_rows() {
+            let mut last_result = Ok(Payload::NULL);
             publish_result = transaction.publish_changes(|transaction, arguments| {
-                let invocation = Invocation { name: PUBLISH_EXPORT, arguments, ..invocation };
-                application.run_entry(&*self.host, transaction, Entry::Publish, invocation, deadline)
+                // An abandoned application repeats the error of its last run.
+                if !application.is_abandoned() {
+                    let invocation = Invocation { name: PUBLISH_EXPORT, arguments, ..invocation };
+                    last_result =
+                        application.run_entry(&*self.host, transaction, Entry::Publish, invocation, deadline);
+                }
+                last_result.clone()
             });
         }
         if application.is_abandoned() {

@@ -143,21 +143,21 @@ impl Overlay {
         if is_allowed { Ok(()) } else { Err(self.size_limit.create_error()) }
     }
 
-    /// Returns whether the open record, of whose growth revocations cause `revocation_bytes`, may be added.
+    /// Returns whether a record of `growth_bytes`, of which revocations cause `revocation_bytes`, may be added.
     #[inline]
-    pub(crate) fn has_capacity_for_record(&self, revocation_bytes: i64) -> bool {
-        self.has_capacity_for_growth(self.growth_bytes)
-            || (self.has_capacity_for_growth(self.growth_bytes - revocation_bytes)
-                && self.has_reserve_for_revocations())
+    pub(crate) fn has_capacity_for_record(&self, growth_bytes: i64, revocation_bytes: i64) -> bool {
+        self.has_capacity_for_growth(growth_bytes)
+            || (self.has_capacity_for_growth(growth_bytes - revocation_bytes)
+                && self.has_reserve_for_revocations(growth_bytes))
     }
 
-    /// Returns whether the open record fits the revocations' reserve. Data that is past the limit for another
+    /// Returns whether a record of `growth_bytes` fits the revocations' reserve. Data that is past the limit for another
     /// reason, such as a lowered limit, does not use it up.
-    fn has_reserve_for_revocations(&self) -> bool {
+    fn has_reserve_for_revocations(&self, growth_bytes: i64) -> bool {
         let (base, max_data_bytes) = (self.base(), self.size_limit.max_data_bytes);
         let stored_bytes = base.count_revocation_bytes();
         let used_bytes = stored_bytes.min(base.data_bytes().saturating_sub(max_data_bytes));
-        used_bytes.saturating_add_signed(self.pending_growth_bytes.max(0) + self.growth_bytes)
+        used_bytes.saturating_add_signed(self.pending_growth_bytes.max(0) + growth_bytes)
             <= (max_data_bytes / REVOCATION_RESERVE_DIVISOR).max(MIN_REVOCATION_RESERVE_BYTES)
     }
 

@@ -78,6 +78,27 @@ pub struct Speculation {
     serial_counts: SerialCounts,
     /// Set if the result counts against the budget for large ones.
     large_result: Option<Box<(Origin, CallResult)>>,
+    pub(crate) limit_inputs: LimitInputs,
+}
+
+/// What the checks of the size limit and the result budget need of a transaction, besides its record.
+#[derive(Default)]
+pub(crate) struct LimitInputs {
+    /// The part of its growth that revocations cause.
+    pub revocation_bytes: i64,
+    pub is_admin: bool,
+    pub has_failed: bool,
+}
+
+/// Why a speculation was not committed.
+#[derive(Debug, PartialEq)]
+pub enum SpeculationError {
+    /// Running the transaction now may give another record.
+    Conflict,
+    /// It depends on its time, which is not that of this turn.
+    MissedTime,
+    /// Running it now would pass the size limit or the budget for large results, with this error.
+    Limit(CallError),
 }
 
 impl Speculation {
@@ -192,6 +213,7 @@ impl Overlay {
             growth_bytes: self.growth_bytes,
             serial_counts: std::mem::take(&mut self.serial_counts),
             large_result: is_large.then(|| Box::new((origin.clone(), result.clone()))),
+            limit_inputs: LimitInputs::default(),
         });
         self.roll_back();
         self.last_seq().next()
@@ -204,20 +226,20 @@ impl Overlay {
     /// If a deploy is pending.
     pub fn commit_speculation(&mut self, speculation: &Speculation, call: Option<&CallOrigin>) -> bool {
         speculation.time_ms >= self.time_ms()
-            && self.commit_late_speculation(speculation, call, speculation.time_ms)
+            && self.commit_late_speculation(speculation, call, speculation.time_ms).is_ok()
     }
 
-    /// Returns whether anything but its time keeps `speculation` from being committed now.
-    pub fn has_conflict(&self, speculation: &Speculation) -> bool {
-        let Speculation { base_seq, required_seq, footprint, growth_bytes, large_result, .. } = speculation;
-        let is_within_budget = |(origin, result): &(Origin, CallResult)| {
-            self.base().check_result_budget(origin, result, false).is_ok()
-        };
-        let is_valid = required_seq.is_none_or(|seq| seq == self.last_seq().next())
-            && self.has_capacity_for_growth(*growth_bytes)
-            && large_result.as_deref().is_none_or(is_within_budget)
-            && self.store.is_unchanged_since(*base_seq, footprint);
-        !is_valid
+    /// Makes the checks that [`Transaction::commit_call`](crate::Transaction::commit_call) leaves out of a speculation.
+    fn check_limits(&self, speculation: &Speculation) -> Result<(), SpeculationError> {
+        let LimitInputs { revocation_bytes, is_admin, has_failed } = speculation.limit_inputs;
+        if has_failed && !self.has_capacity_for_growth(speculation.growth_bytes) {
+            // The failure of a task is never refused, but has a smaller record at the size limit.
+            return Err(SpeculationError::Conflict);
+        } else if !self.has_capacity_for_record(speculation.growth_bytes, revocation_bytes) {
+            return Err(SpeculationError::Limit(self.size_limit.create_error()));
+        }
+        let Some((origin, result)) = speculation.large_result.as_deref() else { return Ok(()) };
+        self.base().check_result_budget(origin, result, is_admin).map_err(SpeculationError::Limit)
     }
 
     /// Like [`Overlay::commit_speculation`], but the record gets `time_ms`, or the last record's time if that is later. If
@@ -227,13 +249,17 @@ impl Overlay {
         speculation: &Speculation,
         call: Option<&CallOrigin>,
         time_ms: u64,
-    ) -> bool {
-        let Speculation { footprint, growth_bytes, serial_counts, has_read_time, .. } = speculation;
+    ) -> Result<(), SpeculationError> {
+        let Speculation { base_seq, required_seq, footprint, growth_bytes, serial_counts, .. } = speculation;
         let time_ms = time_ms.max(self.time_ms());
-        let has_missed_time = *has_read_time && !(self.time_ms()..=time_ms).contains(&speculation.time_ms);
-        if has_missed_time || self.has_conflict(speculation) {
-            return false;
+        if required_seq.is_some_and(|seq| seq != self.last_seq().next())
+            || !self.store.is_unchanged_since(*base_seq, footprint)
+        {
+            return Err(SpeculationError::Conflict);
+        } else if speculation.has_read_time && !(self.time_ms()..=time_ms).contains(&speculation.time_ms) {
+            return Err(SpeculationError::MissedTime);
         }
+        self.check_limits(speculation)?;
         self.store.install_writes(footprint);
         if time_ms > speculation.time_ms {
             // Applying a revocation gives it the record's time.
@@ -247,6 +273,6 @@ impl Overlay {
         }
         (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
         self.finish_record(time_ms, call, |_, output| output.extend_from_slice(footprint.get_record()));
-        true
+        Ok(())
     }
 }

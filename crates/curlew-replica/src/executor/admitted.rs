@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_state::{CallOrigin, DueTask, Overlay, Reservation};
+use curlew_state::{CallOrigin, DueTask, Overlay, Reservation, SpeculationError};
 use curlew_types::{CallError, ErrorOutcome};
 
 use super::reruns::RerunCause;
@@ -10,7 +10,7 @@ use super::runner::{Inputs, Runner, Unrecorded};
 use super::slow_calls::SlowResult;
 use crate::Mutation;
 
-/// The error of a record that is to be logged, or the refusal of a call, which adds no record.
+/// The error of a record that is to be logged, or a refusal, which adds no record. A refused task stays due.
 pub(super) type Ending = Result<Option<CallError>, CallError>;
 
 /// Why a run on the executor's thread was discarded.
@@ -91,13 +91,16 @@ impl AdmittedWork<'_> {
             (Err(Unrecorded::Reserved), _) | (Ok(_), None) => Err(RerunCause::Conflict),
             (Ok(error), Some(speculation)) => {
                 if reservation.is_some_and(|reservation| speculation.has_written_to(reservation)) {
-                    Err(RerunCause::Conflict)
-                } else if overlay.commit_late_speculation(speculation, origin, time_ms) {
-                    Ok(Ok(error))
-                } else if overlay.has_conflict(speculation) {
-                    Err(RerunCause::Conflict)
-                } else {
-                    Err(RerunCause::MissedTime)
+                    return Err(RerunCause::Conflict);
+                }
+                match overlay.commit_late_speculation(speculation, origin, time_ms) {
+                    Ok(()) => Ok(Ok(error)),
+                    Err(SpeculationError::Conflict) => Err(RerunCause::Conflict),
+                    Err(SpeculationError::MissedTime) => Err(RerunCause::MissedTime),
+                    Err(SpeculationError::Limit(error)) if origin.is_none() => Ok(Err(error)),
+                    Err(SpeculationError::Limit(error)) => {
+                        Ok(self.commit_failure(overlay, time_ms, error).map(|_| None))
+                    }
                 }
             }
         }

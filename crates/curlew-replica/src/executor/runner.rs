@@ -9,7 +9,7 @@ use curlew_state::{CallOrigin, DueTask, Overlay, Reservation, Transaction, Versi
 use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
-use crate::call::{check_call, find_procedure};
+use crate::call::{check_call, find_procedure, is_overloaded};
 use crate::failure_log::is_application_bug;
 use crate::import::run_import;
 use crate::{Mutation, SharedInterpreter};
@@ -100,8 +100,8 @@ impl Runner {
         Ok(error)
     }
 
-    /// Like [`Self::run_call`], but it returns any error of the attempt, and refuses nothing. If the application does
-    /// not load, it adds no record, so that the task is blocked and keeps its attempts.
+    /// Like [`Self::run_call`], but it returns any error of the attempt. If the application does not load, or the node
+    /// lacks memory for the run, it adds no record, so that the task is blocked and keeps its attempts.
     pub fn run_task(
         &mut self,
         overlay: &mut Overlay,
@@ -118,6 +118,7 @@ impl Runner {
         let interpreter = &mut *self.interpreter.borrow_mut();
         let result = match interpreter.run_with_time_limit(time_limit.unwrap_or(Duration::MAX), run_handler) {
             (Err(error), true) if time_limit.is_some() => return Err(Unrecorded::Overdue(error)),
+            (Err(error), _) if is_overloaded(&error) => return Err(error.into()),
             (Ok(_), _) if self.has_written_to_reservation(&transaction) => return Err(Unrecorded::Reserved),
             (result, _) => result,
         };

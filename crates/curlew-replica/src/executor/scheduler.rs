@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_queue::FlowIds;
 use curlew_state::{Admission, CallOrigin, Overlay};
-use curlew_types::limits::MAX_PENDING_MUTATIONS;
+use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_PENDING_MUTATIONS};
 use curlew_types::{CallError, RESERVED_PREFIX, Seq, SystemCode, TaskId};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -364,15 +364,23 @@ impl Scheduler {
             return TurnEnding::default();
         }
         let task = overlay.read_task_at(&selected.position).expect("a pending task is stored");
+        let worker_time = match turn {
+            // Any more was a wait for memory.
+            Turn::Returned { run_time, .. } => {
+                Some(run_time.min(Duration::from_millis(MAX_CALL_DURATION_MS)))
+            }
+            _ => None,
+        };
         let progress = self.run_work(now, pipeline, (item, turn), AdmittedWork::Task(&task), outbox);
-        match progress.expect("a task is never refused") {
+        // A refusal adds no record, which blocks the task.
+        match progress.unwrap_or(Progress::Recorded(None)) {
             Progress::Postponed => return TurnEnding { has_run: true, is_executed: false },
             Progress::Suspended => {
                 self.task_selector.return_task(&pipeline.overlay, selected);
                 return TurnEnding { has_run: true, is_executed: false };
             }
             Progress::Recorded(_) if pipeline.overlay.last_seq() == last_seq => {
-                let run_time = item.profile.and_then(|id| self.profiles.get_mut(id).run_time);
+                let run_time = worker_time.or_else(|| self.profiles.get_mut(item.profile?).run_time);
                 let blocked = SelectedTask { handler, ..selected.clone() };
                 self.task_selector.block_task(&blocked, item.inputs.time_ms, run_time.unwrap_or_default());
             }

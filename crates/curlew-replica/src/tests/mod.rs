@@ -7,6 +7,7 @@ mod load_failures;
 mod query_queue;
 mod room_access;
 mod router;
+mod shared_memory;
 mod slow_calls;
 mod speculation;
 mod task_order;
@@ -164,6 +165,18 @@ const APPLICATION: &str = r#"
         for (let step = 0; step < 100_000; step++);
         return ctx.now;
       },
+    });
+    const allocateBuffer = () => {
+      const buffer = new Uint8Array(40_000_000);
+      console.log("allocated");
+      return buffer.length > 0;
+    };
+    export const largeRoom = room({ key: null, access: allocateBuffer });
+    export const allocate = mutation({ access: "public", handler: allocateBuffer });
+    export const allocateLater = task({ retry: { maxAttempts: 1 }, handler: allocateBuffer });
+    export const scheduleAllocation = mutation({
+      access: "public",
+      handler: (ctx) => ctx.tasks.schedule(allocateLater, {}, { key: "large" }),
     });
     export const thirdWork = task({ handler: (ctx) => console.log(ctx.task.key) });
     export const resize = task({

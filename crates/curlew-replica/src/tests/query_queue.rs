@@ -105,7 +105,7 @@ fn the_refusals_of_one_authorization_keep_only_their_codes_past_a_size() {
         random: &mut ChaCha8Rng::seed_from_u64(1),
         blamed_work: &BlamedWork::default(),
     };
-    let (refused, _) = evaluator.check_rooms(&Auth::ANONYMOUS, &vec!["missing".into(); 100_000]);
+    let (refused, _) = evaluator.check_rooms(&Auth::ANONYMOUS, &vec!["missing".into(); 100_000]).unwrap();
     let [first, last] = [0, 99_999].map(|index| &refused[index].1);
     assert_eq!(first.code, last.code);
     assert!(first.message.contains("missing") && last.message.contains("join it alone"), "{first}, {last}");

@@ -44,7 +44,7 @@ pub(super) fn create_interpreter(clock: Rc<Cell<Duration>>) -> SharedInterpreter
     Rc::new(Interpreter::new(ClockHost(clock)).into())
 }
 
-struct Leader {
+pub(super) struct Leader {
     executor: Executor,
     worker: SpeculationWorker,
     state: State,
@@ -55,14 +55,14 @@ struct Leader {
     /// The number of each committed call, with its result's text or its error's code.
     outcomes: Vec<(u64, String)>,
     /// The key of each committed task, with any error's code.
-    task_outcomes: Vec<String>,
-    refusals: Vec<CallError>,
+    pub task_outcomes: Vec<String>,
+    pub refusals: Vec<CallError>,
     redirect_count: usize,
     /// The time of each committed record.
     record_times_ms: Vec<u64>,
 }
 
-fn create_json_call(name: &str, session: u128, number: u64, arguments: &str) -> Mutation {
+pub(super) fn create_json_call(name: &str, session: u128, number: u64, arguments: &str) -> Mutation {
     Mutation {
         arguments: Arguments { payload: Payload::from_json(arguments).unwrap(), dialect: Dialect::Json },
         call_id: CallId::Session { session: SessionId(session), number },
@@ -80,7 +80,7 @@ fn create_add(number: u64, id: u64) -> Mutation {
 }
 
 impl Leader {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let serial_time = Rc::default();
         let mut leader = Self {
             executor: Executor::new(create_interpreter(Rc::clone(&serial_time)), [0; 32]),
@@ -159,7 +159,7 @@ impl Leader {
         }
     }
 
-    fn send_call(&mut self, call: Mutation) {
+    pub fn send_call(&mut self, call: Mutation) {
         self.send_input(ExecutorInput::Calls(vec![receive_call(self.now, call)]));
     }
 
@@ -175,7 +175,7 @@ impl Leader {
         self.send_call(create_json_call("scheduleSpins", 3, number, &arguments));
     }
 
-    fn run_job(&mut self) {
+    pub fn run_job(&mut self) {
         let mut outbox = Outbox::new("n1".into());
         self.now += SLOW_TIME;
         self.worker.handle_input(
@@ -187,7 +187,23 @@ impl Leader {
         self.send_input(input);
     }
 
-    fn list_outcomes(&self) -> Vec<(u64, &str)> {
+    /// Runs each job as it appears until the time is `end`, and returns their number.
+    pub fn run_jobs_until(&mut self, end: Duration) -> usize {
+        let mut job_count = 0;
+        while self.now < end {
+            job_count += usize::from(!self.jobs.is_empty());
+            if self.jobs.is_empty() { self.advance_time(SLOW_TIME) } else { self.run_job() }
+        }
+        job_count
+    }
+
+    fn set_free_bytes(&mut self, free_bytes: u64) {
+        let version = self.state.publish();
+        let limit = SizeLimit { max_data_bytes: version.data_bytes() + free_bytes, ..version.size_limit() };
+        self.send_input(ExecutorInput::SetSizeLimit(limit));
+    }
+
+    pub fn list_outcomes(&self) -> Vec<(u64, &str)> {
         self.outcomes.iter().map(|(number, text)| (*number, text.as_str())).collect()
     }
 }
@@ -271,28 +287,37 @@ fn slow_work_whose_reads_keep_moving_takes_only_a_trial_on_the_executors_thread(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow task that the data limit blocks delays all others")]
 fn a_slow_task_at_the_data_limit_takes_only_a_trial_on_the_executors_thread() {
-    let run_task = |free_bytes: u64| {
-        let mut leader = Leader::start();
-        // A recurring task frees no space when it commits.
-        leader.send_call(create_json_call("scheduleRecurringSpin", 3, 1, r#"{"everyMs":1000}"#));
-        let version = leader.state.publish();
-        let limit = SizeLimit { max_data_bytes: version.data_bytes() + free_bytes, ..version.size_limit() };
-        leader.send_input(ExecutorInput::SetSizeLimit(limit));
-        // The first occurrence is due at 1 s. Its retry and the second occurrence follow after 2 s.
-        while leader.now < Duration::from_millis(1_800) {
-            if leader.jobs.is_empty() { leader.advance_time(SLOW_TIME) } else { leader.run_job() }
-        }
-        (leader.task_outcomes.len(), leader.serial_time.get())
-    };
-    assert_eq!(run_task(1 << 20), (1, SLOW_TIME));
-    let (commit_count, serial_time) = run_task(0);
-    assert!(commit_count == 0 && serial_time >= SLOW_TIME, "the task did not start, or was not blocked");
-    assert!(
-        serial_time == SLOW_TIME,
-        "known issue: a slow task that the data limit blocks delays all others"
-    );
+    let mut leader = Leader::start();
+    // A recurring task frees no space when it commits.
+    leader.send_call(create_json_call("scheduleRecurringSpin", 3, 1, r#"{"everyMs":1000}"#));
+    leader.set_free_bytes(0);
+    // The first occurrence is due at 1 s, and its retry a second after its run.
+    assert_eq!(leader.run_jobs_until(Duration::from_millis(1_800)), 1);
+    assert_eq!((leader.task_outcomes.len(), leader.serial_time.get()), (0, SLOW_TIME));
+    leader.set_free_bytes(1 << 20);
+    leader.run_jobs_until(Duration::from_millis(2_800));
+    assert_eq!(leader.task_outcomes, ["recurring"]);
+}
+
+#[test]
+fn a_slow_call_at_the_data_limit_is_rejected_after_one_run_on_a_worker() {
+    let mut leader = Leader::start();
+    leader.set_free_bytes(0);
+    leader.send_call(create_spin(1, 1));
+    leader.run_job();
+    assert_eq!((leader.list_outcomes(), leader.serial_time.get()), (vec![(1, "storage_full")], SLOW_TIME));
+}
+
+#[test]
+fn a_slow_call_that_a_conflict_takes_within_the_data_limit_commits() {
+    let mut leader = Leader::start();
+    leader.send_call(create_spin(1, 1));
+    // The slow call's run inserts this row, and its next run only updates it.
+    leader.send_call(create_add(10, 1));
+    leader.set_free_bytes(0);
+    (0..2).for_each(|_| leader.run_job());
+    assert_eq!(leader.list_outcomes(), [(10, "1"), (1, "2")]);
 }
 
 #[test]

@@ -191,6 +191,9 @@ fn a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table
         "(row) => publishTo(zone, row.zone.valueOf())",
         "(row) => publishTo(zone, row.zone)",
         "(row) => publishTo(zone, row.zone ?? 0, { ratio: 1 / row.zone })",
+        "(row) => publishTo(zone, row.zone ?? 0, { get zone() { return row.zone.valueOf(); } })",
+        "(row) => publishTo(zone, row.zone ?? 0, { text: 'x'.repeat(row.zone ? 1 : 9 << 20) })",
+        "(row) => publishTo(zone, row.zone ?? new Uint8Array(200 << 20).length)",
     ] {
         let mut fixture = Fixture::create_empty();
         fixture.deploy_source(&create_source("() => null")).unwrap();
@@ -205,6 +208,22 @@ fn a_change_of_a_stored_row_without_valid_targets_reloads_the_lists_of_its_table
         }
         assert!(fixture.call("clear", "{}").is_err(), "{publish}");
     }
+}
+
+#[test]
+fn stored_rows_whose_views_together_pass_the_output_limit_can_be_deleted() {
+    let mut fixture = Fixture::from_source(
+        "export const zone = room({ key: t.int(), events: {} });
+        export const jobs = table({ id: t.int() }, { primaryKey: 'id', publish: () => publishTo(zone, 1, { text: 'x'.repeat(1e6) }) });
+        export const insert = mutation({ args: { id: t.int() }, handler: (ctx, row) => void ctx.db.insert(jobs, row) });
+        export const clear = mutation({ handler: (ctx) => ctx.db.scan(jobs).filter(({ id }) => ctx.db.delete(jobs, id)).length });",
+    );
+    (0..10).for_each(|id| _ = fixture.call("insert", &format!(r#"{{ "id": {id} }}"#)).unwrap());
+    fixture.events.clear();
+    check_result(fixture.call("clear", "{}"), "10", "the deleted rows");
+    // The rooms of the last row are unknown.
+    let names = Vec::from_iter(fixture.events.iter().map(|event| &*event.name));
+    assert_eq!(names, [&["$change"; 9][..], &["$deploy"; 2]].concat());
 }
 
 /// Runs the next task at its time or `delay_ms` later, and returns its due time in minutes from the start.
@@ -332,35 +351,4 @@ fn a_daily_local_time_task_runs_once_on_both_transition_days() {
         "[365,1,1]",
         "distinct days, and runs on the transition days",
     );
-}
-
-/// Deletes a row that was stored before `publish` gave it `view`, and panics if that fails with `error_code`.
-fn delete_row_with_view(view: &str, error_code: &str) {
-    let mut fixture = Fixture::create_empty();
-    for (publish, name) in [("null".to_owned(), "insert"), (format!("publishTo(zone, 1, {view})"), "remove")]
-    {
-        let source = format!(
-            "export const zone = room({{ key: t.int(), events: {{}} }});
-            export const jobs = table({{ id: t.int() }}, {{ primaryKey: 'id', publish: () => {publish} }});
-            export const insert = mutation({{ handler: (ctx) => void ctx.db.insert(jobs, {{ id: 1 }}) }});
-            export const remove = mutation({{ handler: (ctx) => ctx.db.delete(jobs, 1) }});"
-        );
-        fixture.deploy_source(&source).unwrap();
-        if let Err(error) = fixture.call(name, "{}") {
-            assert_eq!((name, &*error.code), ("remove", error_code));
-            panic!("known issue: a stored row's view prevents its deletion");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a stored row's view prevents its deletion")]
-fn a_stored_row_whose_view_has_a_throwing_getter_can_be_deleted() {
-    delete_row_with_view("{ get name() { throw new Error('no name'); } }", "procedure_failed");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a stored row's view prevents its deletion")]
-fn a_stored_row_whose_view_is_too_large_can_be_deleted() {
-    delete_row_with_view("{ text: 'x'.repeat(9 << 20) }", "limit_exceeded");
 }

@@ -60,7 +60,6 @@ fn a_handler_that_detects_a_newer_global_still_runs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an earlier bundle cannot delete a row for which publish throws")]
 fn an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws() {
     let directory = tempfile::tempdir().unwrap();
     let source = "import { mutation, t, table } from '@curlew/server';
@@ -76,9 +75,6 @@ fn an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws() {
         assert_ne!(code, bundle.code);
         let manifest = fixture.interpreter.describe_bundle(&code, &bundle.source_map).unwrap();
         fixture.store_bundle(manifest, &code, &bundle.source_map).unwrap();
-        if let Err(error) = fixture.call(name, "{}") {
-            assert!(name == "remove" && &*error.code == "procedure_failed", "{error}");
-            panic!("known issue: an earlier bundle cannot delete a row for which publish throws");
-        }
+        fixture.call(name, "{}").unwrap();
     }
 }

@@ -165,20 +165,35 @@ fn build_index_key(
 
 /// The sizers of the tables whose rows have been checked. Apply must not build a row with its new defaults: no limit
 /// of the call that wrote it has counted them.
-#[derive(Default)]
-struct RowSizers<'a>(BTreeMap<TableId, RowSizer<'a>>);
+struct RowSizers<'a> {
+    /// The catalog that the deploy replaces.
+    current: &'a Catalog,
+    /// For each table, the sizer before the deploy and the one after it.
+    sizers: BTreeMap<TableId, [RowSizer<'a>; 2]>,
+}
 
 impl<'a> RowSizers<'a> {
-    /// Fails if `row`, as `table` reads it, could not be written again or published.
+    fn new(current: &'a Catalog) -> Self {
+        Self { current, sizers: BTreeMap::new() }
+    }
+
+    /// Fails if `row`, as `table` reads it, could not be written again, or could no longer be published whole.
     fn check_row_size(&mut self, table: &'a TableSchema, (key, row): (&[u8], &[u8])) -> Result<(), String> {
-        let sizer = self.0.entry(table.id).or_insert_with(|| RowSizer::new(table));
+        let old_table = get_linked_table(self.current, table.id);
+        let [old_sizer, sizer] =
+            self.sizers.entry(table.id).or_insert_with(|| [old_table, table].map(RowSizer::new));
         let describe_error =
             |reason: String| format!("in the row with key {}, {reason}", table.format_key(key));
         let RowSize { row_bytes, object_bytes } = sizer.measure_row(row);
         table.check_row_bytes(row_bytes).map_err(|error| describe_error(error.to_string()))?;
-        let event_bytes =
-            CHANGE_EVENT_OVERHEAD_BYTES + table.name.len() + table.key_to_payload(key).0.len() + object_bytes;
-        if table.is_published && event_bytes > MAX_EVENT_BYTES {
+        let header_bytes = CHANGE_EVENT_OVERHEAD_BYTES + table.key_to_payload(key).0.len();
+        let event_bytes = header_bytes + table.name.len() + object_bytes;
+        // A row that was already too large for an event has a view, or no room.
+        if table.is_published
+            && event_bytes > MAX_EVENT_BYTES
+            && header_bytes + old_table.name.len() + old_sizer.measure_row(row).object_bytes
+                <= MAX_EVENT_BYTES
+        {
             return Err(describe_error(format!(
                 "the event would have {event_bytes} bytes, expected at most {MAX_EVENT_BYTES}"
             )));
@@ -222,13 +237,19 @@ impl StagedDeploy {
         trees.put(BUNDLE_TREE, STAGED_PROGRESS_KEY, &encode_value(&progress));
     }
 
-    /// Does the deploy's work for `records`, which are a batch that `trees` holds in full.
-    pub(super) fn finish_batch(&self, trees: &mut Trees, records: &[Record<'_>], rules: ApplyRules) {
+    /// Does the deploy's work for `records`, which are a batch that `trees` holds in full. `current` is the deployed catalog.
+    pub(super) fn finish_batch(
+        &self,
+        trees: &mut Trees,
+        current: &Catalog,
+        records: &[Record<'_>],
+        rules: ApplyRules,
+    ) {
         let mut progress = read_progress(trees).expect("a staged deploy has its progress");
         // Reading as many rows as the batch wrote ahead of the job keeps writes from prolonging it.
         let added_row_count =
             if rules == ApplyRules::Current { self.count_rows_ahead(&progress.state, records) } else { 0 };
-        let (mut sizers, mut copier) = (RowSizers::default(), TaskCopier::new(&self.plan));
+        let (mut sizers, mut copier) = (RowSizers::new(current), TaskCopier::new(&self.plan));
         let mut is_changed = added_row_count > 0;
         for effect in records.iter().flat_map(|record| &record.effects) {
             let result = match *effect {
@@ -242,7 +263,7 @@ impl StagedDeploy {
                 }
                 Effect::DeployStep(DeployStep::Backfill { row_count }) => {
                     is_changed = true;
-                    self.read_rows(trees, &mut progress, row_count as usize)
+                    self.read_rows(trees, current, &mut progress, row_count as usize)
                 }
                 Effect::DeployStep(DeployStep::Cancel) => Err("the deploy was cancelled".into()),
                 _ => Ok(()),
@@ -252,7 +273,7 @@ impl StagedDeploy {
             }
         }
         if added_row_count > 0
-            && let Err(reason) = self.read_rows(trees, &mut progress, added_row_count)
+            && let Err(reason) = self.read_rows(trees, current, &mut progress, added_row_count)
         {
             progress.state = BackfillState::Failed { reason };
         }
@@ -316,7 +337,13 @@ impl StagedDeploy {
         Ok(())
     }
 
-    fn read_rows(&self, trees: &mut Trees, progress: &mut Progress, row_count: usize) -> Result<(), String> {
+    fn read_rows(
+        &self,
+        trees: &mut Trees,
+        current: &Catalog,
+        progress: &mut Progress,
+        row_count: usize,
+    ) -> Result<(), String> {
         let BackfillState::Running { job_index, next_key } = &mut progress.state else { return Ok(()) };
         let (catalog, job) = (&self.plan.catalog, self.jobs[*job_index]);
         let Some(table) = job.get_table_id().map(|id| get_linked_table(catalog, id)) else {
@@ -332,7 +359,7 @@ impl StagedDeploy {
         let mut cursor =
             snapshot.range(get_table_tree(table.id), KeyRange::starting_at(next_key), Direction::Ascending);
         let (mut counted_rows, mut index_key, mut index_keys) = (0, Vec::new(), KeyList::default());
-        let mut sizers = RowSizers::default();
+        let mut sizers = RowSizers::new(current);
         while let Some((key, row)) = cursor.get_entry().filter(|_| counted_rows < row_count) {
             let result = match job {
                 BackfillJob::CheckRowSize(_) => sizers.check_row_size(table, (key, row)),

@@ -259,7 +259,7 @@ impl Deployment {
     pub(crate) fn finish_batch(&self, trees: &mut Trees, batch: &[u8]) {
         if let Some(staged) = &self.staged {
             let records = Batch::decode(batch).expect("the batch has been applied").records;
-            staged.finish_batch(trees, &records, ApplyRules::from_batch(batch));
+            staged.finish_batch(trees, &self.catalog, &records, ApplyRules::from_batch(batch));
         }
     }
 

@@ -26,6 +26,7 @@ use usage::{Resource, Usage};
 
 use crate::rows::IndexChanges;
 use crate::size_limit::is_exempt_command;
+use crate::speculation::LimitInputs;
 use crate::store::{PastState, ReadStore, Reservation, StoreCursor, TreeId};
 use crate::{Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
 
@@ -250,7 +251,8 @@ impl<'a> Transaction<'a> {
         result = overlay.check_record_size(&result).and(result);
         // `Overlay::commit_speculation` makes these checks in order.
         if !overlay.store.is_speculative() {
-            if result.is_ok() && !overlay.has_capacity_for_record(self.revocation_bytes) {
+            if result.is_ok() && !overlay.has_capacity_for_record(overlay.growth_bytes, self.revocation_bytes)
+            {
                 match &origin {
                     Origin::Call(call) if self.is_admin && is_exempt_command(call) => {}
                     Origin::Task(_) => return overlay.last_seq(),
@@ -265,7 +267,13 @@ impl<'a> Transaction<'a> {
                 tasks::record_failure(overlay, occurrence, error, self.time_ms);
             }
         }
-        overlay.append_record(self.time_ms, &origin, &result)
+        let seq = overlay.append_record(self.time_ms, &origin, &result);
+        if let Some(speculation) = &mut overlay.speculation {
+            let (revocation_bytes, is_admin) = (self.revocation_bytes, self.is_admin);
+            speculation.limit_inputs =
+                LimitInputs { revocation_bytes, is_admin, has_failed: result.is_err() };
+        }
+        seq
     }
 }
 

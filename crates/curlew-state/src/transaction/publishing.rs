@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
 use curlew_types::msgpack::{self, NULL_BYTE, Reader, Token};
-use curlew_types::{CHANGE_EVENT, CallError, Catalog, DEPLOY_EVENT, Payload, TableSchema, TypeError};
+use curlew_types::{
+    CHANGE_EVENT, CallError, Catalog, DEPLOY_EVENT, Payload, SystemCode, TableSchema, TypeError,
+};
 
 use super::{Resource, Transaction, convert_type_error};
 use crate::references::get_linked_table;
@@ -15,6 +18,14 @@ struct RowChange<'a> {
     key: Payload,
     old_value: Option<Payload>,
     new_value: Option<Payload>,
+}
+
+/// One value of a changed row, as `publish` gets it.
+#[derive(Clone, Copy)]
+struct MappedRow<'a> {
+    table_name: &'a str,
+    value: &'a Payload,
+    is_previous: bool,
 }
 
 /// The address of each room that a row is in, and the row or view that the room gets.
@@ -31,19 +42,20 @@ impl Transaction<'_> {
     ///
     /// `map_rows` runs the tables' `publish` functions. It gets an array of `[table, row, isPrevious]`, and returns
     /// for each an array of `[room, key, view]`, where `view` is null for the row itself. A text in place of that array says why it is invalid.
+    /// If it fails, it runs again for parts of that array.
     ///
     /// A deploy can leave a stored row without valid targets. The rooms that have it are then unknown, so its change makes
     /// the table's lists reload, as a deploy does.
     pub fn publish_changes(
         &mut self,
-        map_rows: impl FnOnce(&mut Self, &Payload) -> Result<Payload, CallError>,
+        mut map_rows: impl FnMut(&mut Self, &Payload) -> Result<Payload, CallError>,
     ) -> Result<(), CallError> {
         let catalog = self.catalog.clone();
         let changes = self.take_row_changes(&catalog)?;
         if changes.is_empty() {
             return Ok(());
         }
-        let targets = map_rows(self, &encode_rows(&changes))?;
+        let targets = map_changes(&changes, |rows| map_rows(self, &encode_rows(rows)))?;
         let mut targets = Reader::new(&targets.0);
         read_length(&mut targets).map_err(convert_type_error)?;
         let mut reloaded_tables = BTreeSet::new();
@@ -116,20 +128,67 @@ impl Transaction<'_> {
     }
 }
 
-fn encode_rows(changes: &[RowChange<'_>]) -> Payload {
-    let mut output = Vec::new();
-    let (header, mut row_count) = (msgpack::PendingHeader::reserve(&mut output), 0);
-    for change in changes {
-        for (value, is_previous) in [(&change.old_value, true), (&change.new_value, false)] {
-            let Some(value) = value else { continue };
-            msgpack::write_array_len(&mut output, 3);
-            msgpack::write_str(&mut output, &change.table.name);
-            output.extend_from_slice(&value.0);
-            msgpack::write_bool(&mut output, is_previous);
-            row_count += 1;
+/// Returns the array with the targets of each value of `changes`, and null for a previous value that `map_rows` fails for.
+fn map_changes(
+    changes: &[RowChange<'_>],
+    mut map_rows: impl FnMut(&[MappedRow<'_>]) -> Result<Payload, CallError>,
+) -> Result<Payload, CallError> {
+    let mut rows = Vec::new();
+    for RowChange { table, old_value, new_value, .. } in changes {
+        for (value, is_previous) in [(old_value, true), (new_value, false)] {
+            rows.extend(value.as_ref().map(|value| MappedRow {
+                table_name: &table.name,
+                value,
+                is_previous,
+            }));
         }
     }
-    header.finish_array(&mut output, row_count);
+    // Any other error depends on the node and its load.
+    let is_caused_by_rows = |error: &CallError| {
+        !error.is_temporary() && error.system_code() != Some(SystemCode::TimeLimitExceeded)
+    };
+    match map_rows(&rows) {
+        Err(error) if is_caused_by_rows(&error) && rows.iter().any(|row| row.is_previous) => {}
+        result => return result,
+    }
+    let new_targets = map_rows(&Vec::from_iter(rows.iter().copied().filter(|row| !row.is_previous)))?;
+    let mut new_targets = Reader::new(&new_targets.0);
+    read_length(&mut new_targets).map_err(convert_type_error)?;
+    let (mut output, mut previous_bytes) = (Vec::new(), 0);
+    msgpack::write_array_len(&mut output, rows.len() as u32);
+    for row in rows {
+        if !row.is_previous {
+            output.extend_from_slice(
+                new_targets.skip_value().map_err(|error| convert_type_error(error.into()))?,
+            );
+            continue;
+        }
+        // The views that are kept for a comparison have a limit of their own.
+        match (previous_bytes <= MAX_OUTPUT_BYTES_PER_CALL).then(|| map_rows(&[row])) {
+            Some(Ok(targets)) => {
+                previous_bytes += targets.0.len();
+                let mut targets = Reader::new(&targets.0);
+                read_length(&mut targets).map_err(convert_type_error)?;
+                output.extend_from_slice(
+                    targets.skip_value().map_err(|error| convert_type_error(error.into()))?,
+                );
+            }
+            Some(Err(error)) if !is_caused_by_rows(&error) => return Err(error),
+            Some(Err(_)) | None => msgpack::write_null(&mut output),
+        }
+    }
+    Ok(Payload(output.into()))
+}
+
+fn encode_rows(rows: &[MappedRow<'_>]) -> Payload {
+    let mut output = Vec::new();
+    msgpack::write_array_len(&mut output, rows.len() as u32);
+    for MappedRow { table_name, value, is_previous } in rows {
+        msgpack::write_array_len(&mut output, 3);
+        msgpack::write_str(&mut output, table_name);
+        output.extend_from_slice(&value.0);
+        msgpack::write_bool(&mut output, *is_previous);
+    }
     Payload(output.into())
 }
 

@@ -1,6 +1,8 @@
 //! The leader refuses growth past the size limit, and nothing else.
 
-use curlew_state::{ScheduleOptions, SerialCounts, SizeLimit, Speculator, StateConfig, Transaction};
+use curlew_state::{
+    ScheduleOptions, SerialCounts, SizeLimit, SpeculationError, Speculator, StateConfig, Transaction,
+};
 use curlew_types::{Auth, CallError, Payload, RUN_TASK_PROCEDURE, SystemCode};
 use serde_json::json;
 
@@ -161,6 +163,31 @@ fn revocations_count_as_data_and_have_a_reserve_above_the_limit() {
         None,
         "known subjects"
     );
+}
+
+#[test]
+fn a_speculation_gets_the_verdict_of_a_serial_run_at_the_limits() {
+    let mut fixture =
+        Fixture::with_config(StateConfig { max_large_outcome_bytes: 8 << 10, ..StateConfig::default() });
+    fixture.set_free_bytes(0);
+    let mut commit_call = |result_length: usize, body: fn(&mut Transaction<'_>)| {
+        let (mut speculator, call) = (Speculator::new(fixture.drain()), fixture.create_next_call());
+        let prediction = fixture.overlay.predict_turn(0, &SerialCounts::default(), &SerialCounts::default());
+        let speculation = speculator.run(&prediction, |overlay| {
+            let mut transaction = overlay.begin(START_MS);
+            body(&mut transaction);
+            transaction
+                .commit_call(call.clone(), Ok(Payload::from_value(&"x".repeat(result_length)).unwrap()));
+        });
+        match fixture.overlay.commit_late_speculation(&speculation.unwrap(), Some(&call), START_MS) {
+            Ok(()) => None,
+            Err(SpeculationError::Limit(error)) => error.system_code(),
+            Err(error) => panic!("{error:?}"),
+        }
+    };
+    assert_eq!(commit_call(0, |transaction| put_job(transaction, 1, "ann")), Some(SystemCode::StorageFull));
+    assert_eq!(commit_call(0, |transaction| revoke_subjects(transaction, 0..1)), None);
+    assert_eq!(commit_call(16 << 10, |_| {}), Some(SystemCode::ResultStorageFull));
 }
 
 #[test]

@@ -142,7 +142,7 @@ fn a_speculation_that_depends_on_its_time_commits_only_between_the_records_aroun
             });
             fixture.overlay.commit_time(start_ms + previous_ms);
             let is_valid =
-                fixture.overlay.commit_late_speculation(&speculation, Some(&call), start_ms + own_ms);
+                fixture.overlay.commit_late_speculation(&speculation, Some(&call), start_ms + own_ms).is_ok();
             assert_eq!(is_valid, is_between || !has_read_time);
             assert_eq!(fixture.drain().time_ms(), start_ms + if is_valid { own_ms } else { previous_ms });
         }
@@ -163,7 +163,7 @@ fn a_late_revocation_covers_the_tokens_issued_by_its_records_time() {
             transaction.revoke_subject("ann", &create_auth(time_ms + caller_lead_ms)).unwrap();
             Value::Null
         });
-        assert!(fixture.overlay.commit_late_speculation(&speculation, Some(&call), time_ms + 500));
+        assert!(fixture.overlay.commit_late_speculation(&speculation, Some(&call), time_ms + 500).is_ok());
         let tokens = [500, 501].map(|lead_ms| create_auth(time_ms + lead_ms));
         assert_eq!(
             tokens.each_ref().map(|auth| fixture.overlay.check_revocation(auth).is_ok()),

@@ -102,20 +102,34 @@ fn a_stored_row_for_which_a_new_publish_throws_can_be_deleted() {
     assert_eq!(rows[0]["id"], 3);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a new field is refused for an event that a view replaces")]
-fn a_new_field_fits_a_large_row_whose_view_is_small() {
+/// Stores a row with a small view and a text of `text_length`, and returns the error of a deploy that adds a field.
+fn add_field_to_large_row(text_length: usize) -> Option<String> {
     let cluster = start_empty_cluster(1);
     let create_source = |fields| {
         declare_notes(fields, "publish: (row) => publishTo(list, 1, { id: row.id })")
             + "export const list = room({ key: t.int(), events: {} });
-            export const fill = mutation({ handler: (ctx) => void ctx.db.insert(notes, { id: 1, text: 'x'.repeat((1 << 20) - 20) }) });"
+            export const fill = mutation({ args: { length: t.int() },
+                handler: (ctx, { length }) => void ctx.db.upsert(notes, { id: 1, text: 'x'.repeat(length) }) });"
     };
     deploy_source(&cluster, &create_source("text: t.string()"), &[]).unwrap();
-    create_caller(&cluster, "admin", "admin").call("fill", "{}");
-    let source = create_source("text: t.string(), rank: t.nullable(t.int())");
-    if let Err(error) = deploy_source(&cluster, &source, &[]) {
-        assert_contains(error.to_string(), "the event would have");
+    let admin = create_caller(&cluster, "admin", "admin");
+    admin.call("fill", json!({ "length": text_length }));
+    let result = deploy_source(&cluster, &create_source("text: t.string(), rank: t.nullable(t.int())"), &[]);
+    admin.call("fill", json!({ "length": text_length - 1 }));
+    result.err().map(|error| error.to_string())
+}
+
+#[test]
+fn a_new_field_fits_a_large_row_whose_view_is_small() {
+    assert_eq!(add_field_to_large_row((1 << 20) - 20), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new field is refused for an event that a view replaces")]
+fn a_new_field_may_take_a_row_with_a_view_past_the_size_of_an_event() {
+    // An event with the whole row would have 3 bytes under the limit before the deploy, and 3 over it afterwards.
+    if let Some(error) = add_field_to_large_row((1 << 20) - 41) {
+        assert_contains(error, "the event would have");
         panic!("known issue: a new field is refused for an event that a view replaces");
     }
 }
