@@ -29,6 +29,17 @@ pub struct AccessCheck {
     pub room: RoomAddress,
     /// The earlier verdicts cover the events through this position.
     pub through: Position,
+    /// The state that [`AccessVerdict::Searching`] returned, if that was the last verdict.
+    pub search: Option<WithdrawalSearch>,
+}
+
+/// The state of the search for the record that withdrew a listener's access.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WithdrawalSearch {
+    /// The earliest record whose state is known to refuse the listener.
+    pub refused_seq: Seq,
+    /// Whether the node knows no further state to test.
+    pub is_finished: bool,
 }
 
 /// A gateway's message about access.
@@ -79,8 +90,12 @@ pub enum AccessVerdict {
     Watched,
     /// Allowed for the events through this record. What the rule read may have changed already.
     AllowedThrough(Seq),
-    /// Refused on the node's version, and allowed for the events through this position.
-    Refused(Position, CallError),
+    /// Refused on the node's version, and allowed for the events through this position. Access was withdrawn no
+    /// later than by this record. If that ends after the position, the node lacks the states between them.
+    Refused(Position, Seq, CallError),
+    /// Allowed for the events through this position. The request had no time left to find the withdrawal, so the
+    /// gateway asks again.
+    Searching(Position, WithdrawalSearch),
     /// The rule did not run. The gateway asks again later.
     Postponed,
     /// The rule gave no verdict. If the request had other checks, the gateway sends this one alone. Otherwise it ends

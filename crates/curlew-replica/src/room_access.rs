@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId};
+use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId, WithdrawalSearch};
 use curlew_protocol::link::LinkResponse;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{Dependencies, ReadTracker, Transaction, Version};
@@ -64,26 +64,40 @@ impl RuleEvaluator<'_> {
         Ok(tracker.into_dependencies())
     }
 
-    /// Returns the position through which the listener of `check`, whom the version refuses, may get events.
-    /// That is the end of the record that withdrew its access, as far as the node knows the states before it.
-    fn find_withdrawal(&mut self, check: &AccessCheck) -> Position {
+    /// Bisects the records between `through` and `search.refused_seq` for the one that withdrew the access of the
+    /// listener of `check`, and moves both bounds towards it. It stops early if the job has no time for another run,
+    /// and fails if the node has no memory for one.
+    fn find_withdrawal(
+        &mut self,
+        check: &AccessCheck,
+        through: &mut Position,
+        search: &mut WithdrawalSearch,
+    ) -> Result<(), CallError> {
         let version = self.version;
-        let mut through = check.through.min(version.cursor().position);
         let first_seq = if through.is_record_end() { through.seq.0 } else { through.seq.0.saturating_sub(1) };
-        let mut candidates = first_seq.max(version.get_earliest_past_seq().0)..version.seq().0;
-        // The change that caused the check is usually the withdrawal, so the bisection starts there.
-        let mut seq = Seq(candidates.start);
-        while !candidates.is_empty() {
+        let end_seq = search.refused_seq.min(version.seq());
+        let mut candidates = first_seq.max(version.get_earliest_past_seq().0)..end_seq.0;
+        // The change that caused the check is usually the withdrawal, so a new search starts there.
+        let mut is_new = check.search.is_none();
+        while !candidates.is_empty() && !search.is_finished {
+            if !self.interpreter.has_time_for_call() {
+                return Ok(());
+            }
+            let seq = Seq(if is_new { candidates.start } else { candidates.start.midpoint(candidates.end) });
+            is_new = false;
             let run_rule =
                 |transaction: &mut Transaction<'_>| self.run_rule(transaction, &check.auth, &check.room);
-            if version.read_past_state(seq, run_rule) == Some(Ok(())) {
-                (candidates.start, through) = (seq.next().0, Position::end_of(seq.next()));
-            } else {
-                candidates.end = seq.0;
+            match version.read_past_state(seq, run_rule) {
+                Some(Ok(())) => (candidates.start, *through) = (seq.next().0, Position::end_of(seq.next())),
+                Some(Err(error)) if is_overloaded(&error) => return Err(error),
+                Some(Err(error)) if !is_timeout(&error) => {
+                    (candidates.end, search.refused_seq) = (seq.0, seq)
+                }
+                _ => break,
             }
-            seq = Seq(candidates.start.midpoint(candidates.end));
         }
-        through
+        search.is_finished = true;
+        Ok(())
     }
 
     fn run_rule(
@@ -142,22 +156,35 @@ impl AccessJob {
     ) -> AccessResults {
         let (cursor, time_ms) =
             (evaluator.version.cursor(), evaluator.time_ms.max(evaluator.version.time_ms()));
-        let (mut is_out_of_time, mut refusal_bytes) = (false, 0);
+        let (mut lacks_memory, mut refusal_bytes) = (false, 0);
         let mut run_check = |check @ AccessCheck { auth, room, .. }: &AccessCheck| {
-            // A job has little more than one time limit, and its answer is bounded.
-            if is_out_of_time || refusal_bytes >= MAX_REFUSAL_BYTES {
-                return Err(AccessVerdict::Postponed);
+            let (mut through, mut search) = (check.through.min(cursor.position), check.search);
+            // The search comes first, so that a job which has time for only one run still advances it.
+            if !lacks_memory && let Some(search) = &mut search {
+                lacks_memory = evaluator.find_withdrawal(check, &mut through, search).is_err();
+            }
+            // A job that passes its time limit loses all of its verdicts, and its answer is bounded.
+            if lacks_memory || !evaluator.interpreter.has_time_for_call() || refusal_bytes >= MAX_REFUSAL_BYTES {
+                return Err(search
+                    .map_or(AccessVerdict::Postponed, |search| AccessVerdict::Searching(through, search)));
             }
             evaluator.check_room(auth, room).map_err(|error| {
                 failure_log.log_call_failure(time_ms, room, &error);
-                is_out_of_time = is_timeout(&error) || is_overloaded(&error);
                 refusal_bytes += error.size_bytes();
                 if is_timeout(&error) {
-                    AccessVerdict::Failed
-                } else if is_overloaded(&error) {
-                    AccessVerdict::Postponed
+                    return AccessVerdict::Failed;
+                }
+                if is_overloaded(&error) {
+                    lacks_memory = true;
+                    return AccessVerdict::Postponed;
+                }
+                let mut search = search
+                    .unwrap_or(WithdrawalSearch { refused_seq: cursor.position.seq, is_finished: false });
+                lacks_memory = evaluator.find_withdrawal(check, &mut through, &mut search).is_err();
+                if search.is_finished {
+                    AccessVerdict::Refused(through, search.refused_seq, error)
                 } else {
-                    AccessVerdict::Refused(evaluator.find_withdrawal(check), error)
+                    AccessVerdict::Searching(through, search)
                 }
             })
         };

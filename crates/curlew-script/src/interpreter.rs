@@ -72,6 +72,11 @@ impl Interpreter {
         deadline.map(|_| result)
     }
 
+    /// Returns whether the shared limit leaves another call the whole of its own.
+    pub fn has_time_for_call(&self) -> bool {
+        self.host.read_clock() + self.time_limit < self.shared_deadline
+    }
+
     /// Runs the one call of `run` with at most `time_limit`. Returns its result, and whether that limit stopped it.
     pub fn run_with_time_limit(
         &mut self,

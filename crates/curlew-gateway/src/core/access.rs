@@ -4,12 +4,15 @@
 use std::collections::BTreeMap;
 
 use curlew_protocol::access::{AccessCheck, AccessResponse};
+use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::LinkRequest;
-use curlew_types::{Access, AccessDecision, Cursor, Event, Position, get_room_name};
+use curlew_types::{
+    Access, AccessDecision, Cursor, Event, GapReason, Position, RoomAddress, Seq, get_room_name,
+};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::Connection;
-use super::grants::Consequence;
+use super::grants::{Consequence, Member, Refusal};
 use super::output::DisconnectReason;
 use super::rooms::MembershipKey;
 use super::schedule::Priority;
@@ -23,7 +26,7 @@ impl Core {
         let create_check = |membership, grant, through| {
             let (id, room) = self.rooms.get_membership(membership);
             let auth = self.connections[id].identity.auth.clone();
-            AccessCheck { grant, auth, room: self.rooms.get_address(room), through }
+            AccessCheck { grant, auth, room: self.rooms.get_address(room), through, search: None }
         };
         while let Some(request) = self.grants.take_request(self.now, frontier, create_check) {
             self.upstream.send(LinkRequest::Access(request));
@@ -34,7 +37,17 @@ impl Core {
         let Some(frontier) = self.frontier else { return };
         match response {
             AccessResponse::Checked { id, verdicts } => {
-                let get_member = |key| (self.rooms.get_membership(key).0, self.rooms.is_unread(key));
+                let get_member = |key| {
+                    let connection = self.rooms.get_membership(key).0;
+                    let refresh_position = self.connections[connection].get_recheck_start();
+                    let is_suspended = self.connections[connection].suspension.is_some();
+                    Member {
+                        connection,
+                        has_unread: self.rooms.is_unread(key),
+                        is_suspended,
+                        refresh_position,
+                    }
+                };
                 for (id, consequence) in self.grants.handle_verdicts(self.now, id, verdicts, get_member) {
                     match consequence {
                         Consequence::Advance => {
@@ -101,11 +114,20 @@ impl Core {
         });
     }
 
+    /// Tells connection `id` that it may lack permitted events through record `seq` of the `rooms` that now refuse it.
+    /// Whether there are such events must not matter, since they may also follow the withdrawal.
+    pub(super) fn send_withdrawal_gap(&mut self, id: ConnectionId, rooms: Vec<RoomAddress>, seq: Seq) {
+        if !rooms.is_empty() {
+            self.send_frame(id, &ServerFrame::Gap { rooms, reason: GapReason::HistoryExpired, seq });
+        }
+    }
+
     /// Ends each refused membership of connection `id` whose events through its hold have been written.
     pub(super) fn end_refused_memberships(&mut self, id: ConnectionId) {
         let Some(frontier) = self.frontier else { return };
-        let (mut refusals, mut keys) = (Vec::new(), Vec::new());
-        for (membership, through, error) in self.grants.list_refusals(id) {
+        let (mut refusals, mut keys, mut gap_rooms, mut gap_seq) =
+            (Vec::new(), Vec::new(), Vec::new(), Seq(0));
+        for (membership, through, Refusal { error, seq }) in self.grants.list_refusals(id) {
             // A client holds the events of an open record until its end, and discards those of a room that it has left.
             let Connection { listener, has_open_record, .. } = &self.connections[id];
             if listener.position >= through
@@ -114,6 +136,10 @@ impl Core {
                 let (_, key) = self.rooms.get_membership(membership);
                 refusals.push((self.rooms.get_address(key), error.clone()));
                 keys.push(key);
+                if through < Position::end_of(*seq) {
+                    gap_rooms.push(self.rooms.get_address(key));
+                    gap_seq = gap_seq.max(*seq);
+                }
             } else if frontier.position < through {
                 self.waiting_joins.insert((through, id));
             }
@@ -123,6 +149,7 @@ impl Core {
             self.send_heartbeat(id);
         }
         self.leave_rooms(id, &keys);
+        self.send_withdrawal_gap(id, gap_rooms, gap_seq);
         self.send_left_frames(id, refusals);
         let connection = &self.connections[id];
         // An event stream cannot join another room.

@@ -40,6 +40,12 @@ impl Core {
             return;
         }
         let mut reader = std::mem::take(&mut self.connections[id].reader);
+        if let Some(suspension) = &mut self.connections[id].suspension {
+            let elapsed = now.saturating_sub(std::mem::replace(&mut suspension.input_at, now));
+            if reader.get_buffered_bytes() > 0 {
+                suspension.deadline += elapsed;
+            }
+        }
         let result = reader.read(bytes, |message| self.handle_message(id, message));
         if let Err(error) = result {
             return self.close_with_error(id, error.to_call_error(), error.get_close_code());
@@ -62,17 +68,16 @@ impl Core {
     }
 
     /// Tells connection `id` that its large message is arriving, because its pings wait behind that message.
+    /// A suspended connection gets no replies, so there the same holds for a backlog of small messages.
     fn report_progress(&mut self, id: ConnectionId) {
         let connection = &mut self.connections[id];
-        if connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES
+        let min_bytes = if connection.suspension.is_some() { 1 } else { MIN_PROGRESS_BYTES };
+        if connection.reader.get_buffered_bytes() >= min_bytes
             && connection.features.progress
             && connection.phase == Phase::Open
             && self.now >= connection.progress_at
         {
             connection.progress_at = self.now + PROGRESS_INTERVAL;
-            if let Some(suspension) = &mut connection.suspension {
-                suspension.deadline = self.now + self.config.hello_timeout;
-            }
             self.send_frame(id, &ServerFrame::Progress { needs_token: false });
         }
     }

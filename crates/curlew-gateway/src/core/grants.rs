@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
-use curlew_protocol::access::{AccessCheck, AccessRequest, AccessVerdict, GrantId, MAX_CHECKS_PER_REQUEST};
+use curlew_protocol::access::{
+    AccessCheck, AccessRequest, AccessVerdict, GrantId, MAX_CHECKS_PER_REQUEST, WithdrawalSearch,
+};
 use curlew_protocol::link::RequestId;
 use curlew_types::{CallError, Cursor, Position, Seq};
 use slotmap::SecondaryMap;
@@ -32,6 +34,8 @@ struct Hold {
     stage: Stage,
     /// Whether its check gets a request of its own, because a request with other checks has failed.
     is_isolated: bool,
+    /// How far a node's search for its withdrawal has come.
+    search: Option<WithdrawalSearch>,
 }
 
 enum Stage {
@@ -41,8 +45,26 @@ enum Stage {
     Urgent,
     /// A node has its check. `is_urgent` chooses its queue if that gives no lasting verdict.
     Checking { grant: GrantId, is_urgent: bool },
+    /// Its check waits for the new token of its suspended connection.
+    AwaitingToken,
     /// It ends once its listener has the events through the hold.
-    Refused(Box<CallError>),
+    Refused(Box<Refusal>),
+}
+
+/// Why a membership ends.
+pub(super) struct Refusal {
+    pub error: CallError,
+    /// Its listener may have been entitled to the events through this record.
+    pub seq: Seq,
+}
+
+/// What a verdict depends on besides the node's answer.
+pub(super) struct Member {
+    pub connection: ConnectionId,
+    pub has_unread: bool,
+    pub is_suspended: bool,
+    /// The frontier when its token was replaced, until its rooms have been checked under the new one.
+    pub refresh_position: Option<Position>,
 }
 
 /// What a connection must do after a verdict.
@@ -128,6 +150,18 @@ impl Grants {
         }
     }
 
+    /// Discards the verdicts on `membership`, and holds it after `through` for a check under its new identity.
+    pub fn restart_check(&mut self, connection: ConnectionId, membership: MembershipKey, through: Position) {
+        self.record_authorization(connection, membership, through, true);
+    }
+
+    /// Queues the check of `membership`, if it has waited for a new token.
+    pub fn resume_check(&mut self, membership: MembershipKey) {
+        if let Some(&Hold { through, stage: Stage::AwaitingToken, .. }) = self.holds.get(&membership) {
+            self.queue_check(membership, through, true);
+        }
+    }
+
     pub fn remove_membership(&mut self, connection: ConnectionId, membership: MembershipKey) {
         self.holds.remove(&membership);
         self.refusals.remove(&(connection, membership));
@@ -156,7 +190,8 @@ impl Grants {
             (Stage::Background, &mut self.background_queue)
         };
         queue.push_back(membership);
-        self.holds.insert(membership, Hold { through, stage, is_isolated: false });
+        let search = self.holds.get(&membership).and_then(|hold| hold.search);
+        self.holds.insert(membership, Hold { through, stage, is_isolated: false, search });
         // Stale entries must not accumulate behind a slow queue.
         if self.background_queue.len() > 2 * self.holds.len() + MAX_CHECKS_PER_REQUEST {
             let mut seen = BTreeSet::new();
@@ -254,7 +289,10 @@ impl Grants {
         let &(GrantId(id), _) = memberships.first()?;
         let checks = memberships
             .iter()
-            .map(|&(grant, membership)| create_check(membership, grant, self.holds[&membership].through))
+            .map(|&(grant, membership)| {
+                let Hold { through, search, .. } = self.holds[&membership];
+                AccessCheck { search, ..create_check(membership, grant, through) }
+            })
             .collect();
         self.requests.insert(id, memberships);
         let after = Cursor { position: frontier.position.max(self.newest_position), ..frontier };
@@ -285,14 +323,13 @@ impl Grants {
         memberships
     }
 
-    /// Applies the `verdicts` of request `id`. `get_member` returns a membership's connection, and whether it
-    /// has unread events.
+    /// Applies the `verdicts` of request `id`.
     pub fn handle_verdicts(
         &mut self,
         now: Duration,
         id: RequestId,
         verdicts: Vec<AccessVerdict>,
-        get_member: impl Fn(MembershipKey) -> (ConnectionId, bool),
+        get_member: impl Fn(MembershipKey) -> Member,
     ) -> Vec<(ConnectionId, Consequence)> {
         let (mut consequences, has_several_checks) = (Vec::new(), verdicts.len() > 1);
         for ((grant, membership), verdict) in self.requests.remove(&id).into_iter().flatten().zip(verdicts) {
@@ -300,7 +337,7 @@ impl Grants {
                 self.released.extend((verdict == AccessVerdict::Watched).then_some(grant));
                 continue;
             };
-            let (connection, has_unread) = get_member(membership);
+            let Member { connection, has_unread, is_suspended, refresh_position } = get_member(membership);
             let mut consequence = Consequence::Advance;
             match verdict {
                 AccessVerdict::Allowed => _ = self.holds.remove(&membership),
@@ -310,18 +347,27 @@ impl Grants {
                     self.watched_memberships.insert(grant, membership);
                 }
                 AccessVerdict::AllowedThrough(seq) => {
+                    self.holds.remove(&membership);
                     self.queue_check(membership, through.max(Position::end_of(seq)), has_unread);
                 }
-                AccessVerdict::Refused(through, error) => {
-                    self.holds.insert(
-                        membership,
-                        Hold { through, stage: Stage::Refused(Box::new(error)), is_isolated: false },
-                    );
+                AccessVerdict::Searching(allowed_position, search) => {
+                    self.queue_check(membership, through.max(allowed_position), is_urgent);
+                    self.holds.entry(membership).and_modify(|hold| hold.search = Some(search));
+                }
+                AccessVerdict::Refused(through, seq, error) => {
+                    // The check may have judged the new token, while the old one allowed the events before the refresh.
+                    let seq = refresh_position.map_or(seq, |position| seq.max(position.seq));
+                    let stage = Stage::Refused(Box::new(Refusal { error, seq }));
+                    self.holds.insert(membership, Hold { through, stage, is_isolated: false, search: None });
                     self.refusals.insert((connection, membership));
                 }
                 AccessVerdict::Postponed => {
                     self.postponed_until = now + POSTPONEMENT_DELAY;
                     self.queue_check(membership, through, is_urgent);
+                }
+                // A node runs no check of a gateway credential under an expired token.
+                AccessVerdict::Failed if is_suspended => {
+                    self.holds.entry(membership).and_modify(|hold| hold.stage = Stage::AwaitingToken);
                 }
                 // The checks of a request share one time limit, which the others may have used up.
                 AccessVerdict::Failed if has_several_checks => {
@@ -337,14 +383,14 @@ impl Grants {
     }
 
     /// Returns the refused memberships of `connection`, each with its hold and the reason.
-    pub fn list_refusals(&self, connection: ConnectionId) -> Vec<(MembershipKey, Position, &CallError)> {
+    pub fn list_refusals(&self, connection: ConnectionId) -> Vec<(MembershipKey, Position, &Refusal)> {
         if self.refusals.is_empty() {
             return Vec::new();
         }
         let first_key = MembershipKey::from(slotmap::KeyData::from_ffi(0));
         let refusals = self.refusals.range((connection, first_key)..).take_while(|(id, _)| *id == connection);
         let describe_refusal = |&(_, membership): &(_, MembershipKey)| match &self.holds[&membership] {
-            Hold { through, stage: Stage::Refused(error), .. } => (membership, *through, &**error),
+            Hold { through, stage: Stage::Refused(refusal), .. } => (membership, *through, &**refusal),
             _ => unreachable!("a refused membership stays refused until it ends"),
         };
         refusals.map(describe_refusal).collect()

@@ -50,10 +50,13 @@ pub(super) enum PendingToken {
 /// The state of a connection whose token expired during a large message, behind which its `authenticate` waits.
 /// It gets no later event, and its messages are deferred, until a new token takes effect.
 pub(super) struct Suspension {
-    /// The frontier at the expiry.
+    /// The frontier at the expiry, or at an earlier refresh whose checks had not finished.
     pub since: Position,
-    /// When the connection closes, unless more of a large message arrives.
+    /// When the connection closes. The time that messages take to arrive postpones it, and the time between them
+    /// does not: `authenticate` can wait behind a backlog, but a client that is between messages has none.
     pub deadline: Duration,
+    /// When its bytes last arrived, or else when it began.
+    pub input_at: Duration,
 }
 
 #[derive(Default)]
@@ -142,13 +145,15 @@ impl Core {
             && connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES
             && connection.phase == Phase::Open
             && !connection.is_revoked
-            && !connection.is_deferring_messages()
-            && connection.pending_token.is_none()
-            && connection.operations.is_none();
+            && connection.suspension.is_none();
         match self.frontier.filter(|_| can_suspend) {
             Some(frontier) => {
                 let deadline = self.now + self.config.hello_timeout;
-                connection.suspension = Some(Box::new(Suspension { since: frontier.position, deadline }));
+                let since = (connection.get_recheck_start())
+                    .or(connection.get_refresh().map(|(_, since)| since))
+                    .unwrap_or(frontier.position);
+                connection.suspension = Some(Box::new(Suspension { since, deadline, input_at: self.now }));
+                self.interrupt_operation(id);
             }
             None => self.close_with_error(id, create_expiry_error(), CloseCode::Policy),
         }
@@ -227,7 +232,13 @@ impl Core {
             return self.disconnect(id, DisconnectReason::EpochChanged);
         }
         let connection = &mut self.connections[id];
-        (connection.identity, connection.pending_token, connection.suspension) = (identity, None, None);
+        (connection.identity, connection.pending_token) = (identity, None);
+        if connection.suspension.take().is_some() {
+            let listener = &connection.listener;
+            for membership in listener.iterate_rooms().filter_map(|room| listener.find_membership(room)) {
+                self.grants.resume_check(membership);
+            }
+        }
         self.update_timer(id);
         let kind = OperationKind::Recheck { since };
         self.enqueue_operation(id, Operation { kind, rooms: Vec::new() });

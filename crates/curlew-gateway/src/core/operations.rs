@@ -155,6 +155,20 @@ impl Connection {
         }
     }
 
+    /// Returns the frontier at its earliest token refresh whose recheck has not finished.
+    pub fn get_recheck_start(&self) -> Option<Position> {
+        let queue = self.operations.as_ref()?;
+        // A waiting recheck precedes the other waiting operations.
+        let kinds = [
+            queue.running.as_ref().map(|running| &running.kind),
+            queue.waiting.front().map(|next| &next.kind),
+        ];
+        kinds.into_iter().find_map(|kind| match kind? {
+            OperationKind::Recheck { since } => Some(*since),
+            _ => None,
+        })
+    }
+
     pub fn get_operation_count(&self) -> usize {
         self.operations.as_ref().map_or(0, |queue| queue.waiting.len() + usize::from(queue.running.is_some()))
     }
@@ -221,6 +235,7 @@ impl Core {
     fn run_operations(&mut self, id: ConnectionId) {
         while let Some(connection) = self.connections.get_mut(id)
             && connection.phase == Phase::Open
+            && connection.suspension.is_none()
             && let Some(queue) = &mut connection.operations
         {
             if queue.running.is_some() {
@@ -418,6 +433,15 @@ impl Core {
             self.waiting_joins.insert((Position::end_of(Seq(0)), id));
             return false;
         }
+        let last_version = running.after.expect("the operation is authorized");
+        if running.kind.is_recheck()
+            && running.must_reach_hold()
+            && running.hold < last_version.position
+            && listener.get_room_count() > 0
+        {
+            self.extend_recheck(id, last_version.position);
+            return self.try_finish_operation(id);
+        }
         // A client discards the events of an open record when it leaves their room.
         if running.kind.is_recheck() && running.must_reach_hold() && self.connections[id].has_open_record {
             self.send_heartbeat(id);
@@ -435,6 +459,13 @@ impl Core {
             refused.retain(|(address, _)| self.rooms.find(address).is_some_and(|key| listener.is_in(key)));
         }
         self.leave_rooms(id, &refused_keys);
+        // A resume gets no events of a refused room, since any caller could claim a cursor at which the rule allowed it.
+        if let OperationKind::Resume { cursor, .. } = running.kind
+            && (cursor.epoch, cursor.position) != (last_version.epoch, last_version.position)
+        {
+            let rooms = refused.iter().map(|(address, _)| address.clone()).collect();
+            self.send_withdrawal_gap(id, rooms, last_version.position.seq);
+        }
         self.send_left_frames(id, refused);
         let allowed_keys: Vec<_> =
             running.rooms.iter().copied().filter(|key| refused_keys.binary_search(key).is_err()).collect();
@@ -455,6 +486,24 @@ impl Core {
         }
         running.rooms.into_iter().for_each(|key| self.rooms.release(key));
         true
+    }
+
+    /// Lets the running recheck of connection `id`, whose listener is at its hold, continue through `end`, where the
+    /// last room was refused. A record after the hold may be the cause, so checks decide on those rooms' events.
+    fn extend_recheck(&mut self, id: ConnectionId, end: Position) {
+        let Connection { listener, operations, .. } = &mut self.connections[id];
+        let Some(running) = operations.as_mut().and_then(|queue| queue.running.as_mut()) else { return };
+        let Some(Authorization { cursor, refused, has_dependencies, .. }) = &running.authorization else {
+            return;
+        };
+        for membership in running.rooms.iter().filter_map(|&key| listener.find_membership(key)) {
+            self.grants.record_authorization(id, membership, cursor.position, *has_dependencies);
+        }
+        let refused_keys = refused.iter().filter_map(|(address, _)| self.rooms.find(address));
+        for membership in refused_keys.filter_map(|key| listener.find_membership(key)) {
+            self.grants.restart_check(id, membership, running.hold);
+        }
+        running.hold = end;
     }
 
     /// Returns where a resume from `cursor` starts. If this history never issued it, that is `version`,
@@ -535,6 +584,20 @@ impl Core {
     fn confirm_authentication(&mut self, id: ConnectionId) {
         let token_expires_ms = self.connections[id].identity.expires_ms;
         self.send_frame(id, &ServerFrame::Authenticated { token_expires_ms });
+    }
+
+    /// Stops the running operation of connection `id`, whose token has expired. A recheck starts again under the
+    /// next token, and the client repeats a join or a resume.
+    pub(super) fn interrupt_operation(&mut self, id: ConnectionId) {
+        let Some(queue) = &mut self.connections[id].operations else { return };
+        if let Some(running) = queue.running.take_if(|running| running.kind.is_recheck()) {
+            running.rooms.into_iter().for_each(|key| self.rooms.release(key));
+            let operation = Operation { kind: running.kind, rooms: Vec::new() };
+            queue.waiting_bytes += operation.measure();
+            queue.waiting.push_front(operation);
+        }
+        let message = "the token expired before the join finished; retry";
+        self.fail_running_operation(id, CallError::system(SystemCode::Unavailable, message));
     }
 
     fn fail_running_operation(&mut self, id: ConnectionId, error: CallError) {

@@ -287,10 +287,13 @@ impl NodeLink {
                 let is_timed_out = checks.iter().any(|check| check.auth.subject == cluster.slow_subject);
                 let create_verdict = |check: &AccessCheck| match () {
                     () if is_timed_out && cluster.slow_subject.is_some() => AccessVerdict::Failed,
-                    () if cluster.is_banned => AccessVerdict::Refused(
-                        check.through.min(Position::end_of(seq)),
-                        CallError::system(SystemCode::AccessDenied, "banned"),
-                    ),
+                    () if cluster.is_banned || check_access(&check.auth, &check.room).is_err() => {
+                        AccessVerdict::Refused(
+                            check.through.min(Position::end_of(seq)),
+                            check.through.seq.min(seq),
+                            CallError::system(SystemCode::AccessDenied, "banned"),
+                        )
+                    }
                     () => AccessVerdict::AllowedThrough(seq),
                 };
                 let verdicts = checks.iter().map(create_verdict).collect();

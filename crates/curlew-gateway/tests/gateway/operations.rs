@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use curlew_gateway::{GatewayConfig, Topology};
+use curlew_protocol::access::{AccessResponse, AccessVerdict};
 use curlew_protocol::frame::{ClientFrame, JoinQuery};
 use curlew_protocol::link::LinkResponse;
+use curlew_types::Seq;
 use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
 use serde_json::json;
 
@@ -108,7 +110,7 @@ fn rooms_that_exceed_one_time_limit_together_are_refreshed_and_resumed() {
     simulation.reconnect(0, Some(create_token(&[])));
     assert_eq!(
         simulation.read_transcript(0, 200),
-        ["left private0 access_denied", "joined 0", "a0 1", "a99 1"]
+        ["gap private0 HistoryExpired 1", "left private0 access_denied", "joined 0", "a0 1", "a99 1"]
     );
 }
 
@@ -128,6 +130,28 @@ fn slow_access_check_disconnects_only_its_own_listener() {
         let last_line = if index == 7 { "unavailable overloaded" } else { "guarded 1" };
         assert_eq!(simulation.read_transcript(index, 0), ["joined 0", last_line]);
     }
+}
+
+#[test]
+fn a_gap_notice_precedes_left_if_the_node_lacks_the_states_before_the_withdrawal() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    simulation.add_client(None);
+    simulation.join(0, &["guarded"]);
+    assert_eq!(simulation.read_transcript(0, 10), ["joined 0"]);
+    simulation.map_response = Box::new(|mut response| {
+        if let LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) = &mut response
+            && let [AccessVerdict::Refused(_, refused_seq, _)] = &mut verdicts[..]
+        {
+            *refused_seq = Seq(1);
+        }
+        vec![response]
+    });
+    simulation.cluster.is_banned = true;
+    simulation.cluster.commit(&["guarded"], &json!(null));
+    assert_eq!(
+        simulation.read_transcript(0, 100),
+        ["gap guarded HistoryExpired 1", "left guarded access_denied"]
+    );
 }
 
 #[test]

@@ -373,7 +373,7 @@ fn token_refresh_checks_each_room_again_and_moves_the_expiry() {
     check_transcript(&mut simulation, 10, &["joined 0"]);
     simulation.send(0, ClientFrame::Authenticate { token: mint_ann_token(&[], 4).unwrap() });
     commit_records(&mut simulation, &["private", "a"]);
-    check_transcript(&mut simulation, 3_970, &["left private access_denied", "authenticated", "a 2"]);
+    check_transcript(&mut simulation, 3_970, &["left private access_denied", "a 2", "authenticated"]);
     check_transcript(&mut simulation, 10, &["closed token_expired"]);
 }
 
@@ -384,7 +384,11 @@ fn resume_drops_the_rooms_that_are_now_refused() {
     check_transcript(&mut simulation, 10, &["joined 0"]);
     commit_records(&mut simulation, &["private", "a"]);
     simulation.reconnect(0, mint_ann_token(&[], 60));
-    check_transcript(&mut simulation, 10, &["left private access_denied", "joined 0", "a 2"]);
+    check_transcript(
+        &mut simulation,
+        10,
+        &["gap private HistoryExpired 2", "left private access_denied", "joined 0", "a 2"],
+    );
 }
 
 /// The check for a revocation and a mutation use different links, so either may be answered first.

@@ -498,6 +498,66 @@ fn small_calls_between_an_upload_and_its_new_token_get_progress_and_run() {
 }
 
 #[test]
+fn a_backlog_of_small_calls_between_an_upload_and_its_new_token_gets_progress_and_runs() {
+    let mut simulation = upload_past_expiry();
+    let args = Payload::from_value(&json!({ "text": "x".repeat(1_000) })).unwrap();
+    let mut backlog = Vec::new();
+    for id in 10..70 {
+        let query = ClientFrame::Query { id, name: "readSeq".into(), args: args.clone(), after: None };
+        backlog.extend(simulation.encode_message(0, &query));
+    }
+    // The segments of a backlog do not end with its messages. It takes over 20 s.
+    for segment in backlog.chunks_mut(1_460) {
+        simulation.run_for_ms(500);
+        simulation.send_encoded(0, segment);
+    }
+    let is_progress = |frame: &&ServerFrame| **frame == ServerFrame::Progress { needs_token: false };
+    assert!(simulation.clients[0].frames.iter().filter(is_progress).count() >= 40);
+    assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
+    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR);
+    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+    assert_eq!(simulation.read_transcript(0, 100).iter().filter(|line| *line == "result 1").count(), 61);
+}
+
+#[test]
+fn a_suspension_grants_no_later_event_to_the_join_or_the_recheck_that_it_interrupts() {
+    for is_join in [true, false] {
+        let create_token = |roles, lifetime| mint_token("ann", roles, START_UNIX_TIME_MS, lifetime);
+        let mut simulation = start_listener(create_token(&["member"], Duration::from_secs(2)), "private");
+        if is_join {
+            simulation.cluster.nodes[0].is_busy = true;
+            simulation.join(0, &["b"]);
+        } else {
+            // The node loses its answer about the rooms, so the recheck is running at the expiry.
+            let mut answer_count = 0;
+            simulation.map_response = Box::new(move |response| {
+                let is_authorization = matches!(response, LinkResponse::Authorized { .. });
+                answer_count += usize::from(is_authorization);
+                if is_authorization && answer_count == 2 { Vec::new() } else { vec![response] }
+            });
+            let token = create_token(&["member"], Duration::from_secs(2));
+            simulation.send(0, ClientFrame::Authenticate { token });
+            simulation.run_for_ms(10);
+        }
+        let args = Payload::from_value(&json!({ "text": "x".repeat(20_000) })).unwrap();
+        let query = ClientFrame::Query { id: 9, name: "readSeq".into(), args, after: None };
+        let mut message = simulation.encode_message(0, &query);
+        simulation.send_encoded(0, &mut message[..10_000]);
+        let expected: &[&str] = if is_join { &["error unavailable"] } else { &[] };
+        assert_eq!(simulation.read_transcript(0, 2_500), expected);
+        simulation.cluster.commit(&["private"], &json!(null));
+        resume_node(&mut simulation);
+        assert_eq!(simulation.read_transcript(0, 100), [""; 0]);
+        simulation.send_encoded(0, &mut message[10_000..]);
+        simulation.send_bytes(0, &ClientFrame::Authenticate { token: create_token(&[], HOUR) });
+        let mut transcript = simulation.read_transcript(0, 100);
+        transcript.sort();
+        transcript.dedup();
+        assert_eq!(transcript, ["authenticated", "left private access_denied", "result 1"]);
+    }
+}
+
+#[test]
 fn frequent_calls_do_not_keep_a_connection_without_a_token_suspended() {
     let mut simulation = upload_past_expiry();
     let args = Payload::from_value(&json!({ "text": "x".repeat(1_000) })).unwrap();
@@ -514,7 +574,6 @@ fn frequent_calls_do_not_keep_a_connection_without_a_token_suspended() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: large calls keep a connection without a token suspended")]
 fn large_calls_do_not_keep_a_connection_without_a_token_suspended() {
     // Sends a call in two parts every 5 s, for two minutes or until the connection closes.
     let is_closed = |part_bytes: usize| {
@@ -532,7 +591,7 @@ fn large_calls_do_not_keep_a_connection_without_a_token_suspended() {
         })
     };
     assert!(is_closed(1_000));
-    assert!(is_closed(5_000), "known issue: large calls keep a connection without a token suspended");
+    assert!(is_closed(5_000));
 }
 
 #[test]
@@ -572,37 +631,26 @@ fn resume_node(simulation: &mut Simulation) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upload restarts if its token expires during a join")]
 fn upload_outlasts_a_token_that_expires_during_a_join() {
     assert!(is_upload_answered(|simulation| simulation.join(0, &["b"]), resume_node));
     let start_slow_join = |simulation: &mut Simulation| {
         simulation.cluster.nodes[0].is_busy = true;
         simulation.join(0, &["b"]);
     };
-    assert!(
-        is_upload_answered(start_slow_join, resume_node),
-        "known issue: an upload restarts if its token expires during a join"
-    );
+    assert!(is_upload_answered(start_slow_join, resume_node));
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upload restarts if its token expires during a token check")]
 fn upload_outlasts_a_token_that_expires_during_the_check_of_the_next() {
     let start_slow_check = |simulation: &mut Simulation| {
         simulation.cluster.nodes[0].is_busy = true;
         simulation
             .send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
     };
-    assert!(
-        is_upload_answered(start_slow_check, resume_node),
-        "known issue: an upload restarts if its token expires during a token check"
-    );
+    assert!(is_upload_answered(start_slow_check, resume_node));
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: an upload restarts if a node refuses its expired token in an access check"
-)]
 fn upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access() {
     assert!(is_upload_answered(
         |_| {},
@@ -621,8 +669,5 @@ fn upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access() {
         });
         simulation.cluster.commit(&["guarded"], &json!(null));
     };
-    assert!(
-        is_upload_answered(|_| {}, fail_next_check),
-        "known issue: an upload restarts if a node refuses its expired token in an access check"
-    );
+    assert!(is_upload_answered(|_| {}, fail_next_check));
 }

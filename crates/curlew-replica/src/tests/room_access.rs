@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId};
+use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId, WithdrawalSearch};
 use curlew_protocol::link::LinkResponse;
 use curlew_queue::Share;
 use curlew_state::{State, StateConfig, Version};
@@ -28,15 +28,39 @@ const SOURCE: &str = r#"
     };
     export const fastRoom = room({ key: null, access: createRule(1) });
     export const slowRoom = room({ key: null, access: createRule(2) });
+    export const slowestRoom = room({ key: null, access: createRule(9) });
+    export const scanningRoom = room({ key: null, access: (ctx) => ctx.db.scan(bans, { limit: 1 })[0]?.id !== 1 });
+    export const fill = mutation({ access: "public", handler(ctx) {
+      for (let id = 2; id < 1100; id++) ctx.db.insert(bans, { id });
+    } });
     export const ban = mutation({ access: "public", handler: (ctx) => void ctx.db.insert(bans, { id: 1 }) });
     export const noop = mutation({ access: "public", handler() {} });
 "#;
 
 /// Returns a worker's verdict on `version`, for a listener of `room` that is allowed through `through`.
-fn check_access(version: Version, room: &str, through: Position) -> AccessVerdict {
+/// Like a gateway, it asks again while the search continues.
+fn check_access(version: Version, room: &str, mut through: Position) -> AccessVerdict {
+    let mut search = None;
+    for _ in 0..20 {
+        match run_job(version.clone(), room, through, search) {
+            AccessVerdict::Searching(position, next_search) => {
+                (through, search) = (position, Some(next_search))
+            }
+            verdict => return verdict,
+        }
+    }
+    panic!("the search does not end")
+}
+
+fn run_job(
+    version: Version,
+    room: &str,
+    through: Position,
+    search: Option<WithdrawalSearch>,
+) -> AccessVerdict {
     let (queue, auth) =
         (QueryQueue::new(1), Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS }));
-    let check = AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through };
+    let check = AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through, search };
     let job = AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: [check].into() };
     let request = QueryRequest {
         work: QueryWork::Access(job),
@@ -61,31 +85,42 @@ fn check_access(version: Version, room: &str, through: Position) -> AccessVerdic
     verdict.expect("the worker allowed the listener, or did not answer")
 }
 
-#[test]
-#[should_panic(expected = "known issue: the search for a withdrawal discards a slow rule's refusal")]
-fn a_slow_rule_refuses_its_listener_after_many_records() {
+/// Returns a function that commits a call of a procedure for each id, and returns the next version.
+fn start_leader() -> impl FnMut(&str, std::ops::Range<u128>) -> Version {
     let mut state = State::new();
     state.set_epoch(EPOCH, StateConfig::default());
     let mut leader = Leader::new(deploy_source(state, SOURCE, "", 0), Duration::ZERO, 1);
     leader.grant_permit();
-    let mut commit_calls = |name: &str, ids: std::ops::Range<u128>| {
+    move |name, ids| {
         for id in ids {
             leader.send_call(name, id);
             (0..2).for_each(|_| leader.run_step(Duration::ZERO));
         }
         leader.state.publish()
-    };
+    }
+}
+
+#[test]
+fn a_slow_rule_refuses_its_listener_after_many_records() {
+    let mut commit_calls = start_leader();
     let through = Position::end_of(commit_calls("noop", 1..2).seq());
     commit_calls("noop", 2..202);
     let withdrawal = Position::end_of(commit_calls("ban", 202..203).seq());
     let version = commit_calls("noop", 203..403);
+    for room in ["fastRoom", "slowRoom", "slowestRoom"] {
+        let verdict = check_access(version.clone(), room, through);
+        let AccessVerdict::Refused(position, refused_seq, _) = verdict else { panic!("{room}: {verdict:?}") };
+        assert_eq!((position, refused_seq), (withdrawal, withdrawal.seq), "{room}");
+    }
+}
 
-    let verdict = check_access(version.clone(), "fastRoom", through);
-    assert!(matches!(verdict, AccessVerdict::Refused(position, _) if position == withdrawal), "{verdict:?}");
-    let verdict = check_access(version, "slowRoom", through);
-    assert!(matches!(verdict, AccessVerdict::Refused(..) | AccessVerdict::Failed), "{verdict:?}");
-    assert!(
-        matches!(verdict, AccessVerdict::Refused(position, _) if position == withdrawal),
-        "known issue: the search for a withdrawal discards a slow rule's refusal"
-    );
+#[test]
+fn a_refusal_names_a_later_record_if_the_node_lacks_the_state_at_the_hold() {
+    let mut commit_calls = start_leader();
+    let through = Position::end_of(commit_calls("noop", 1..2).seq());
+    commit_calls("fill", 2..3);
+    let version = commit_calls("ban", 3..4);
+    let verdict = check_access(version.clone(), "scanningRoom", through);
+    let AccessVerdict::Refused(position, refused_seq, _) = verdict else { panic!("{verdict:?}") };
+    assert_eq!((position, refused_seq), (through, version.seq()));
 }

@@ -66,7 +66,7 @@ pub(crate) struct Checker {
     /// The first history of the last restore, or 0.
     restored_history_index: usize,
     state_config: StateConfig,
-    keeps_all_history: bool,
+    pub keeps_all_history: bool,
 }
 
 impl Checker {

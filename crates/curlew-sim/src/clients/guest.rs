@@ -20,11 +20,13 @@ pub(crate) struct Guest {
     /// Where its current socket's stream started, once it has.
     pub joined_seq: Option<Seq>,
     pub left_count: usize,
+    /// The `left` notices that must follow its current socket's gap notice at once.
+    pub due_left_count: usize,
 }
 
 impl Guest {
     pub fn new(number: usize) -> Self {
-        Self { number, joined_seq: None, left_count: 0 }
+        Self { number, joined_seq: None, left_count: 0, due_left_count: 0 }
     }
 
     pub fn create_auth(&self) -> Arc<Auth> {
@@ -44,7 +46,17 @@ impl World {
         let listener = &mut self.clients.listeners[index];
         let Some(guest) = &mut listener.guest else { return false };
         let room = data["room"].as_str().unwrap_or_default();
+        assert!(
+            guest.due_left_count == 0 || name == "left",
+            "F1: a gap notice for a room that the guest keeps, although no event has expired"
+        );
         match (name, cursor, &mut listener.stream) {
+            ("gap", None, Some(_))
+                if data["reason"] == "history_expired" && self.checker.keeps_all_history =>
+            {
+                guest.due_left_count = data["rooms"].as_array().expect("a gap notice has rooms").len();
+                return true;
+            }
             ("joined", Some(cursor), _) => guest.joined_seq = Some(cursor.position.seq),
             ("message", Some(cursor), _) => self.checker.check_guest_delivery(guest.number, room, cursor),
             ("left", None, Some(stream)) => {
@@ -56,6 +68,7 @@ impl World {
                 }
                 assert!(stream.events.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");
                 guest.left_count += 1;
+                guest.due_left_count = guest.due_left_count.saturating_sub(1);
                 stream.events.rooms.retain(|joined| **joined != *room);
                 listener.rooms.clone_from(&stream.events.rooms);
                 if listener.rooms.is_empty() {

@@ -95,7 +95,7 @@ impl World {
         let socket = self.clients.listeners[index].socket.take().expect("the socket is open");
         self.close_socket_at_gateway(socket);
         if let Some(guest) = &mut self.clients.listeners[index].guest {
-            guest.joined_seq = None;
+            (guest.joined_seq, guest.due_left_count) = (None, 0);
         }
         let delay = self.draw_retry_delay();
         self.schedule_after(delay, move |world| world.connect_listener(index));

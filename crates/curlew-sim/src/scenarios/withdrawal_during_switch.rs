@@ -1,8 +1,6 @@
 //! A gateway's stream stops at one record, the next withdraws its listeners' access, and the stream moves to
 //! a node that knows nothing of what their access function read. That node replays the later events.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use curlew_gateway::token::TokenKey;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 
@@ -109,17 +107,10 @@ fn a_withdrawal_during_a_pending_check_loses_no_earlier_event() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a withdrawal during a token refresh loses the events before it")]
 fn a_withdrawal_during_a_token_refresh_loses_no_earlier_event() {
-    let has_lost_event = AtomicBool::new(false);
     run_scenario(|world, members| {
-        let is_delivered = is_last_event_delivered(world, members, |world, client, token| {
+        assert!(is_last_event_delivered(world, members, |world, client, token| {
             world.send_scripted_frame(client, ClientFrame::Authenticate { token });
-        });
-        has_lost_event.fetch_or(!is_delivered, Ordering::Relaxed);
+        }));
     });
-    assert!(
-        !has_lost_event.into_inner(),
-        "known issue: a withdrawal during a token refresh loses the events before it"
-    );
 }

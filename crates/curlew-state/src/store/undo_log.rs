@@ -22,7 +22,7 @@ const MAX_LOG_BYTES: usize = 8 << 20;
 const CHUNK_OVERHEAD_BYTES: usize = 384;
 /// A read searches each segment once, and the last one is sorted again after each chunk.
 const SEGMENT_BYTES: usize = 64 << 10;
-/// The logged writes that the scans of one [`PastState`] may visit, and the scans that may find any. A withdrawal
+/// The later writes that the scans of one [`PastState`] may visit, and the scans that may find any. A withdrawal
 /// can need a past state for each of a room's listeners, so a read past these limits gives up.
 const MAX_SCANNED_ENTRY_COUNT: usize = 1024;
 const MAX_CHANGED_RANGE_COUNT: usize = 32;
@@ -258,19 +258,20 @@ impl PastState {
     ) -> Option<BTreeMap<&[u8], Option<&[u8]>>> {
         let mut values = BTreeMap::new();
         for segment in &self.segments {
-            for entry in segment.list_entries_from((tree, range.start), self.seq) {
-                let ((entry_tree, key), value) = segment.read_entry(entry);
-                if entry_tree != tree || range.end.is_some_and(|end| key >= end) {
-                    break;
-                }
+            let entries = segment.list_entries_from((tree, range.start), self.seq);
+            let range_entry_count = entries.partition_point(|entry| {
+                let (entry_tree, key) = segment.read_entry(entry).0;
+                entry_tree == tree && range.end.is_none_or(|end| key < end)
+            });
+            // The first segment also holds earlier writes, which are skipped without being decoded.
+            for entry in entries[..range_entry_count].iter().filter(|entry| entry.seq > self.seq) {
                 if self.scanned_entry_count.replace(self.scanned_entry_count.get() + 1)
                     >= MAX_SCANNED_ENTRY_COUNT
                 {
                     return None;
                 }
-                if entry.seq > self.seq {
-                    values.entry(key).or_insert(value);
-                }
+                let ((_, key), value) = segment.read_entry(entry);
+                values.entry(key).or_insert(value);
             }
         }
         Some(values)

@@ -169,8 +169,7 @@ fn reading_a_past_row_takes_no_time_for_the_writes_to_other_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the state before 8 MiB of replaced rows is unknown")]
-fn a_past_state_outlasts_large_writes() {
+fn a_past_state_is_unknown_after_large_writes() {
     let mut fixture = create_guarded_fixture();
     let seq = fixture.drain().seq();
     for id in 1..=20 {
@@ -183,15 +182,11 @@ fn a_past_state_outlasts_large_writes() {
     }
     let version = fixture.drain();
     assert!(version.read_past_state(version.get_earliest_past_seq(), read_everything).is_some());
-    assert!(
-        version.read_past_state(seq, read_everything).is_some(),
-        "known issue: the state before 8 MiB of replaced rows is unknown"
-    );
+    assert!(version.read_past_state(seq, read_everything).is_none());
 }
 
 #[test]
-#[should_panic(expected = "known issue: a scan over more than 1,024 later writes has no past state")]
-fn a_past_state_outlasts_many_writes_in_a_scanned_range() {
+fn a_past_state_is_unknown_after_many_writes_in_a_scanned_range() {
     let mut fixture = create_guarded_fixture();
     let seq = fixture.drain().seq();
     let mut count_past_rows = |ids: std::ops::Range<u32>| {
@@ -201,14 +196,10 @@ fn a_past_state_outlasts_many_writes_in_a_scanned_range() {
         fixture.drain().read_past_state(seq, |past| past.scan_json("jobs", &ScanOptions::default()).len())
     };
     assert_eq!(count_past_rows(0..1_000), Some(0));
-    assert!(
-        count_past_rows(1_000..1_100).is_some(),
-        "known issue: a scan over more than 1,024 later writes has no past state"
-    );
+    assert!(count_past_rows(1_000..1_100).is_none());
 }
 
 #[test]
-#[should_panic(expected = "known issue: earlier writes count toward the scan limit of a past state")]
 fn a_past_state_outlasts_many_earlier_writes_in_a_scanned_range() {
     let count_past_rows = |row_count: usize| {
         let mut fixture = create_guarded_fixture();
@@ -225,8 +216,5 @@ fn a_past_state_outlasts_many_earlier_writes_in_a_scanned_range() {
         })
     };
     assert_eq!(count_past_rows(900), Some(1));
-    assert!(
-        count_past_rows(1_100).is_some(),
-        "known issue: earlier writes count toward the scan limit of a past state"
-    );
+    assert_eq!(count_past_rows(1_100), Some(1));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use curlew_node::WireRequest;
 use curlew_node::transport::Connection;
-use curlew_protocol::access::{AccessCheck, AccessRequest, GrantId};
+use curlew_protocol::access::{AccessCheck, AccessRequest, GrantId, WithdrawalSearch};
 use curlew_protocol::codec::{encode_link_message, take_link_message};
 use curlew_protocol::link::{Call, CallMode, GatewayLoad, LinkRequest, LinkResponse};
 use curlew_types::{Arguments, Auth, CallError, CallId, Cursor, Dialect, Payload, SessionCall, SessionId};
@@ -62,6 +62,7 @@ fn list_requests(auth: &Arc<Auth>, cursor: Cursor, number: u64) -> Vec<LinkReque
         auth: auth.clone(),
         room: "feed:1".into(),
         through: cursor.position,
+        search: Some(WithdrawalSearch { refused_seq: cursor.position.seq, is_finished: false }),
     };
     let query = Some(("echo".into(), arguments.clone()));
     vec![

@@ -256,13 +256,19 @@ fn a_late_check_allows_the_events_through_the_record_that_withdrew_access() {
         matches!(response, LinkResponse::StreamStarted { .. }).then_some(())
     });
     let ends = ["team", "desk", "queue", "own:bob", "own:ann"].map(|room| {
-        let checks = vec![AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through }];
+        let checks = vec![AccessCheck {
+            grant: GrantId(1),
+            auth: auth.clone(),
+            room: room.into(),
+            through,
+            search: None,
+        }];
         let request = LinkRequest::Access(AccessRequest::Check { id: 1, checks, after });
         let verdicts = send_link_request(link, &request, |response| match response {
             LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) => Some(verdicts),
             _ => None,
         });
-        let [AccessVerdict::Refused(end, _)] = verdicts[..] else { panic!("{room}: {verdicts:?}") };
+        let [AccessVerdict::Refused(end, ..)] = verdicts[..] else { panic!("{room}: {verdicts:?}") };
         end
     });
     assert_eq!(ends[..4], [team_end.position, desk_end.position, queue_end.position, through]);
@@ -324,17 +330,21 @@ fn a_resume_reads_no_event_from_before_its_access() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a resume after a withdrawal misses the events before it")]
-fn a_resume_after_a_withdrawal_gets_the_events_before_it() {
+fn a_resume_after_a_withdrawal_gets_a_gap_notice_whether_or_not_the_room_had_events() {
     let (cluster, admin) = start_application(1);
-    let cursor = post_for_cursor(&admin, "lobby");
+    let cursor_before_event = post_for_cursor(&admin, "lobby");
     post_message(&admin, &["team"], "before");
+    let cursor_after_event = post_for_cursor(&admin, "lobby");
     admin.call("ban", r#"{"subject": "ann"}"#);
-    let mut socket = Socket::open(&cluster.urls()[0], Some(&cluster.mint_token("ann", &[]).unwrap()));
-    socket.read_frame("welcome");
-    socket.send(json!({"resume": {"id": 1, "rooms": ["team"], "cursor": cursor.to_string()}}));
-    let frames = std::iter::repeat_with(|| socket.0.read().unwrap().into_text().unwrap());
-    let has_event =
-        frames.take_while(|text| !text.starts_with(r#"{"left""#)).any(|text| text.contains("before"));
-    assert!(has_event, "known issue: a resume after a withdrawal misses the events before it");
+    let ban_seq = post_for_cursor(&admin, "lobby").position.seq.0 - 1;
+    for cursor in [cursor_before_event, cursor_after_event] {
+        let mut socket = Socket::open(&cluster.urls()[0], Some(&cluster.mint_token("ann", &[]).unwrap()));
+        socket.read_frame("welcome");
+        socket.send(json!({"resume": {"id": 1, "rooms": ["team"], "cursor": cursor.to_string()}}));
+        let gap = socket.read_frame("gap");
+        assert_eq!((&gap["rooms"], &gap["reason"]), (&json!(["team"]), &json!("history_expired")));
+        assert!(gap["seq"].as_u64() >= Some(ban_seq), "{gap}");
+        assert_eq!(socket.read_frame("left")["room"], "team");
+        socket.read_frame("joined");
+    }
 }
