@@ -30,12 +30,7 @@ Test: `reading_a_past_row_takes_no_time_for_the_writes_to_other_rows`.
 **Cost.** Up to 8 MiB and one old bundle on each node. An application with an access function on a room copies each replaced row, task and index key as it applies it.
 A refusal runs the rule once more, or up to about 17 times if the hold is not the withdrawal. The link format changes. None of this was benchmarked.
 
-**What remains.** The listener still loses those events if the node does not know the state at its hold. The log starts at the node's checkpoint, reaches back over one deploy and 8 MiB,
-and lacks what a deploy dropped. It also lacks all rows once the application has no access function on a room. A rule whose scans cover over 1,024 later writes gets no past state either. `a_past_state_outlasts_large_writes` and `a_past_state_outlasts_many_writes_in_a_scanned_range` are expected to fail.
-If a token refresh and a withdrawal overlap, the listener gets the events only up to the refresh, because that check judges only the newest version, and the earlier events would need a verdict on past states.
-The simulator's `a_withdrawal_during_a_token_refresh_loses_no_earlier_event` is expected to fail. No fix was tried.
-A listener that is between two connections at the withdrawal misses them too (UG4, from the same tester), because a resume judges only the newest version. A fix would admit a refused
-caller to a room for part of its history. It was not tried, and `a_resume_after_a_withdrawal_gets_the_events_before_it` is expected to fail.
+**What remained** were a token refresh, a reconnect (UG4) and states that the node lacks. See [bug-last-events-lost-silently.md](bug-last-events-lost-silently.md).
 
 **Tests.** The simulator's `a_withdrawal_during_a_pending_check_loses_no_earlier_event`, which was expected to fail before. `a_late_check_allows_the_events_through_the_record_that_withdrew_access`
 covers a row, an index range, a task and a deploy, and `past_states` compares each past state with the one that its record left.

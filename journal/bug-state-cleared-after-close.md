@@ -12,6 +12,14 @@ several promises were settled in this task.
 **What failed on the way.** The first version overlooked `onRestoredMutation`, which is called from a promise, and the seeded crash test lost an outcome.
 
 **What remains.** In those three cases a later change may be the reaction or a cleanup, and they look the same, so the state of the next task is saved.
+`onEvent(event) { client.close(); texts.push(event.data); }` and `onEvent() { client.close(); texts = []; }` make the same calls into the library, which cannot interpret the state. These were considered, and none is sound:
+
+| Option | Why not |
+|---|---|
+| Capture at `close()` | The first listener loses its event, since the cursor has passed it. |
+| Capture at `close()`, with the previous cursor | A listener that pushes and then closes gets its event twice. |
+| Drop the cursor if the state changes after `close()` | The first listener's next client joins at the present, and misses events without a notice. |
+| Skip the last write | It loses the mutations that were made since the previous one, which `close()` promises to save. |
 
 **Cost.** `query` and `mutate` settle two microtasks earlier. A change that the application makes after `close()` is not saved.
 

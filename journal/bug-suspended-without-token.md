@@ -6,8 +6,11 @@ After 60 s the client was still `connected`, had no event, and none of its 120 c
 **Cause.** The fix of UG3 ([bug-upload-outlasts-token.md](bug-upload-outlasts-token.md), 03ffa4a) extended a suspension by 1 ms for each deferred byte, so 1 KB/s kept it going.
 It also answered each deferred call with `progress`, which stops a client's timeouts.
 
-**Fix.** That change is undone. A suspension ends 10 s after the last part of a large message, and small messages get no `progress`.
-The gateway cannot tell a backlog that ends in `authenticate` from new calls that do not. These options were considered, and none was built:
+That change was undone first. A client without a token then still stayed suspended while its calls arrived in parts of 4 KiB or more, under 10 s apart, since each part restarted the 10 s.
+A model developer found that by reading.
+
+**Fix.** The 10 s never restart. They stop while a message is incomplete, and run between messages. A client whose `authenticate` waits behind a backlog is inside a message nearly all the time, since
+segments do not end with messages. One that makes new calls is between messages, at any rate that its link can carry. The same test decides on `progress`, so it also fixes UG3.
 
 | Option | Why not |
 |---|---|
@@ -15,11 +18,10 @@ The gateway cannot tell a backlog that ends in `authenticate` from new calls tha
 | A client that has no provider closes on `needsToken` | Released libraries, and those whose provider fails, would still stay suspended. |
 | A WebSocket ping at the expiry, whose pong marks the end of the backlog | The Rust client sends no pong while over 64 KiB are unsent. |
 
-**Cost.** UG3 is open again, as in the last release: an upload restarts if its token expires and seconds of small calls precede the new one. A longer token avoids that.
-`small_calls_between_an_upload_and_its_new_token_get_progress_and_run` is expected to fail.
+**Cost.** A client without a token that saturates its link stays suspended until its backlog has arrived, which its window and the 16 MiB of deferred messages bound.
 
-**Still open.** A client without a new token stays suspended for as long as its calls keep arriving in parts of 4 KiB or more, under 10 s apart, since each such part restarts the 10 s.
-A model developer found that by reading. `tokens::large_calls_do_not_keep_a_connection_without_a_token_suspended` shows it in simulated time, and is expected to fail.
-It was not run on real processes, and no fix was tried.
+**Still open.** Queued calls that each arrive whole, as when each is a TLS record, are the same input as new calls. `small_calls_between_an_upload_and_its_new_token_get_progress_and_run`, which is expected to fail,
+and `frequent_calls_do_not_keep_a_connection_without_a_token_suspended` send the same bytes at the same times for 10 s, and need opposite answers. Only a new field of the protocol could separate them.
 
-**Test.** `tokens::frequent_calls_do_not_keep_a_connection_without_a_token_suspended`.
+**Tests.** In `tokens`: `frequent_calls_do_not_keep_a_connection_without_a_token_suspended`, `large_calls_do_not_keep_a_connection_without_a_token_suspended`, which was expected to fail before, and
+`a_backlog_of_small_calls_between_an_upload_and_its_new_token_gets_progress_and_runs`. The scripts of UR5 and UG3 both pass.

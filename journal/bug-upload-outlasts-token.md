@@ -6,11 +6,10 @@
 
 **Fix.** If a token expires while a large message is arriving, the gateway suspends the connection. It sends no later event, defers every message, and takes only `authenticate` and `ping`.
 The new token passes the usual checks, and the upload and the rooms' rules then run under it. The queued token may have expired as well. The gateway then sends `progress` with `needsToken`,
-and the three libraries fetch another. The connection closes 10 s after the last part of a large message, if no token has taken effect.
+and the three libraries fetch another. The connection closes after 10 s between messages, if no token has taken effect.
 
 An independent model tester of the gateway found the fix incomplete (UG3). With 250 small calls between the upload and `authenticate`, the gateway was silent while it deferred them, and the client
-gave up, and sent the upload again. That is open: its fix [caused a worse bug](bug-suspended-without-token.md), and was undone.
-`small_calls_between_an_upload_and_its_new_token_get_progress_and_run` is expected to fail.
+gave up, and sent the upload again. Its first fix caused a worse bug, and was undone. The [second](bug-suspended-without-token.md) fixes both.
 
 | Option | Why not |
 |---|---|
@@ -19,12 +18,19 @@ gave up, and sent the upload again. That is open: its fix [caused a worse bug](b
 | Uploads in parts, with other frames between them | It needs a new frame, and pacing by acknowledgements in three clients, because a socket's buffers take all parts at once. |
 
 **Cost.** One optional field. A connection can stay open past `exp`, with no rights. A client with a fixed token learns of the expiry only after its upload.
-The connection still closes at the expiry, and the upload restarts, if a join or a token check is in progress at that moment. On a gateway with a gateway credential it also
-does if a room's access function has to run again while it is suspended. A released library ignores `needsToken`, so it gains only if its queued token is still valid.
+A released library ignores `needsToken`, so it gains only if its queued token is still valid.
 
 **Tests.** `tokens::upload_that_outlasts_its_token_and_the_next_one_runs_under_a_third`, `upload_that_outlasts_its_token_gains_nothing_from_that_token`, and for each library
 `an upload that outlasts each token arrives`, which was expected to fail before.
 
-**Open.** Three tests in `tokens` are expected to fail: `upload_outlasts_a_token_that_expires_during_a_join`, `upload_outlasts_a_token_that_expires_during_the_check_of_the_next` and
-`upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access`. The last injects the verdict that a node gives for an expired token. No fix was tried: each would let an operation or a check
-finish under a token that has expired, or park it until the next one, and the loss is one repeated upload.
+**The remaining cases.** The connection still closed if something else was in progress at the expiry. Nothing may finish under the expired token, so each now waits for the next one:
+
+| In progress | What happens |
+|---|---|
+| A join or a resume | It gets `unavailable`, which the libraries retry. Its query is not kept, so the gateway cannot repeat it. Those that wait start under the new token. |
+| The check of the next token | It continues, and ends the suspension. |
+| The recheck of the rooms after a refresh | It starts again under the next token, from the same position. |
+| An access check of a credential gateway, which a node refuses for the expired token | It is sent again under the next token. If that refusal arrives only after the new token has taken effect, the connection closes, but by then the upload has been forwarded. |
+
+Three tests in `tokens` were expected to fail before: `upload_outlasts_a_token_that_expires_during_a_join`, `upload_outlasts_a_token_that_expires_during_the_check_of_the_next` and
+`upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access`. `a_suspension_grants_no_later_event_to_the_join_or_the_recheck_that_it_interrupts` is new. These cases were run only in simulated time.

@@ -164,7 +164,10 @@ impl AccessJob {
                 lacks_memory = evaluator.find_withdrawal(check, &mut through, search).is_err();
             }
             // A job that passes its time limit loses all of its verdicts, and its answer is bounded.
-            if lacks_memory || !evaluator.interpreter.has_time_for_call() || refusal_bytes >= MAX_REFUSAL_BYTES {
+            if lacks_memory
+                || !evaluator.interpreter.has_time_for_call()
+                || refusal_bytes >= MAX_REFUSAL_BYTES
+            {
                 return Err(search
                     .map_or(AccessVerdict::Postponed, |search| AccessVerdict::Searching(through, search)));
             }

@@ -46,7 +46,7 @@ pub enum GapRooms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum GapReason {
-    /// The history no longer holds them.
+    /// The history no longer holds them, or the listener has lost access to it.
     HistoryExpired,
     /// The cursor is from before a restore or a forced recovery.
     EpochChanged,

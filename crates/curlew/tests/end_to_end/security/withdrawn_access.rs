@@ -213,6 +213,7 @@ fn an_event_stream_and_the_listen_command_are_told_and_keep_their_other_rooms() 
     // `EventSource` reconnects with the same URL.
     let headers = [("Last-Event-ID", &*last_ids[0])];
     let mut events = ann.request_events("room=team&room=lobby", &headers).unwrap();
+    assert_eq!(events.read_event("gap").data["rooms"], json!(["team"]));
     assert_eq!(events.read_event("left").data, notice);
     events.read_event("joined");
     assert_eq!(events.read_event("message").data["room"], "lobby");
