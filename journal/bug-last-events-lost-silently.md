@@ -15,7 +15,8 @@ just made private, and a banned user could read the history from before the ban,
 **Why the notice leaks nothing.** The first fix rejected it because it would tell a refused listener that events exist. It is now sent whether or not they do. Its `seq` is a position in the log, which
 any caller can read in a heartbeat. Its reason is `history_expired`, because the released Rust client cannot decode a new one.
 
-**The 21 misses of an earlier load run,** under kills and refreshes, had not been examined. MISSES
+**The 21 misses of an earlier load run,** under kills and refreshes, had not been examined. That run kept no record, so it was repeated on the unfixed build, noting what each client was doing
+when it got `left`. Of 34,378 withdrawals, 68 missed events: 24 in a resume, 44 in a refresh, and none otherwise. With the fix, no withdrawal missed an event without a notice, and none leaked one.
 
 **Cost.** An application that reloads after a gap makes one request that is refused. An `EventSource` whose URL names a room that it has left gets the notice at each reconnect, and those count in
 `curlew_gap_notices_total`. An event stream whose rooms are all refused still gets status 403 and no notice. A refresh that loses a room runs its rule twice more if an event is waiting,
