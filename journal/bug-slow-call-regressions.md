@@ -15,5 +15,22 @@ Making a task always wait for its time was rejected: after one long run, a quick
 **Tests.** In `curlew-replica`, `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies` and `an_overdue_successor_that_waits_for_a_reservation_keeps_its_order`.
 In `curlew-script`, `a_run_with_priority_waits_ahead_of_earlier_calls` shows the order. Only the tester's script shows that a reserved run uses it.
 
-**Open.** On a loaded machine, another independent model tester still saw UE1's task lose 1 to 4 of 39 occurrences, and a382b02 none. A run that far exceeds the estimate is repeated, and the two can span two occurrences, which coalesce.
-There was no time for a fix. `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_one_run_nearly_fills_its_interval` is expected to fail. The fix of UE2 caused [UD1](bug-blocked-tasks-livelock.md).
+The fix of UE2 caused [UD1](bug-blocked-tasks-livelock.md).
+
+## The rest of UE1
+
+On a loaded machine, another independent model tester still saw UE1's task lose 1 to 4 of 39 occurrences, and a382b02 none. A run that far exceeds the estimate is repeated, and the two take 2.5 run times.
+The next occurrence then starts after the one that follows it is due, and they coalesced.
+
+**Fix.** That delay is the executor's own, so the task now catches up. A declaration's profile keeps the last period that its slow runs with a time have filled. An occurrence that came due in it skips none of its successors.
+One that came due outside it, or starts over a second after it, coalesces as before, which covers outages and pauses. So does one with four later occurrences due, which bounds the lag.
+
+A shorter lead for the second run was rejected, since each further miss costs another run. So was a fixed tolerance for every late task, which would run the occurrences of a short outage separately.
+
+**Cost.** A task that reads the time and cannot keep up lags by up to four intervals before it skips, in place of two. The simulator's model accepts either next occurrence within that bound, in seeds with slow calls.
+
+**Tests.** In `curlew-replica`, `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_one_run_nearly_fills_its_interval` and `a_recurring_task_that_reads_the_time_coalesces_what_it_missed_between_its_runs`.
+In `curlew-state`, `a_delayed_task_skips_no_occurrence_until_four_later_ones_are_due`.
+
+**Open.** If every run takes over 80% of the interval, the quarter that each waits for its time leaves nothing to catch up with. The time must be chosen before the run and follow its end, so some margin is needed.
+A smaller one repeats more runs of every slow call that reads the time. `a_recurring_task_that_reads_the_time_keeps_up_if_each_run_nearly_fills_its_interval` is expected to fail.

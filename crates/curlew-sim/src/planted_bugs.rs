@@ -260,8 +260,8 @@ pub const BUGS: &[Bug] = &[
         name: "repeat-missed-occurrences-of-slow-task",
         edits: &[(
             "curlew-state/src/transaction/tasks.rs",
-            ".advance_occurrence(start_ms);",
-            ".advance_occurrence(overlay.slow_run.map_or(start_ms, |_| occurrence.due_ms));",
+            ".advance_occurrence(start_ms)",
+            ".advance_occurrence(overlay.slow_run.map_or(start_ms, |_| occurrence.due_ms))",
         )],
     },
     Bug {

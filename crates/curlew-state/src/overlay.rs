@@ -228,8 +228,18 @@ impl Overlay {
     /// # Panics
     /// If a deploy is pending, or if the occurrence is no longer the task's next one.
     pub fn begin_task(&mut self, time_ms: u64, task: &DueTask) -> Transaction<'_> {
+        self.begin_delayed_task(time_ms, task, false)
+    }
+
+    /// Like [`Overlay::begin_task`]. With `may_catch_up`, a few later occurrences that are already due do not coalesce.
+    pub fn begin_delayed_task(
+        &mut self,
+        time_ms: u64,
+        task: &DueTask,
+        may_catch_up: bool,
+    ) -> Transaction<'_> {
         let mut transaction = self.begin(time_ms);
-        transaction.consume_occurrence(&task.occurrence);
+        transaction.consume_occurrence(&task.occurrence, may_catch_up);
         transaction
     }
 

@@ -16,6 +16,9 @@ use crate::failed_tasks::{insert_failed_task, remove_failed_task};
 use crate::size_limit::count_entry_bytes;
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
 
+/// A delayed task catches up only while fewer than this many of its later occurrences are due.
+pub const MAX_CATCH_UP_COUNT: usize = 4;
+
 /// Names a scheduled task.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TaskKey {
@@ -159,6 +162,16 @@ impl Task {
             Recurrence::Cron(ref cron) => cron.find_next_ms(time_ms).ok()?,
         };
         Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })
+    }
+
+    /// Like [`Self::advance_occurrence`], but it skips none while fewer than [`MAX_CATCH_UP_COUNT`] are due by `time_ms`.
+    pub(crate) fn advance_without_skipping(self, time_ms: u64) -> Option<Self> {
+        let next = self.clone().advance_occurrence(self.run_at_ms?);
+        let occurrences =
+            std::iter::successors(next.clone(), |task| task.clone().advance_occurrence(task.due_ms));
+        let due_count =
+            occurrences.take(MAX_CATCH_UP_COUNT).take_while(|task| task.due_ms <= time_ms).count();
+        if due_count < MAX_CATCH_UP_COUNT { next } else { self.advance_occurrence(time_ms) }
     }
 
     /// Returns the task after an attempt failed at `time_ms`. The error's `data` is only in the attempt's record.

@@ -1,5 +1,6 @@
 //! What each procedure has lately cost the executor, and whether running it ahead has paid.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use curlew_types::{Catalog, TaskId};
 use hashbrown::HashMap;
 
 use super::reruns::ConflictHistory;
+use super::window::Work;
 use crate::ReceivedMutation;
 
 /// The speculations over which the share of valid ones is measured.
@@ -25,6 +27,9 @@ const MAX_SERIAL_LEAD: u8 = 8;
 /// After this many slow calls in a row, a procedure counts as slow for every caller.
 const MAX_SLOW_CALL_COUNT: usize = 64;
 
+/// A task that starts this long after the end of a delayed period was held up by something else, such as a pause.
+const MAX_CATCH_UP_GAP_MS: u64 = 1_000;
+
 /// Names the profile of a procedure or of a task's declaration.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct ProfileId(usize);
@@ -39,6 +44,9 @@ pub(super) struct Profile {
     pub run_time: Option<Duration>,
     /// The durations of its last few first runs on workers that depended on their times, newest first.
     timed_run_times: [Option<Duration>; 4],
+    /// The last span of cluster time that was filled by slow tasks which depended on their times. Their repeated runs and
+    /// waits are the executor's doing, so an occurrence that came due meanwhile is delayed, but not missed.
+    delayed_period_ms: Option<RangeInclusive<u64>>,
     pub conflicts: ConflictHistory,
     /// The serial keys that most recent runs took, and by how many runs that majority leads.
     pub serial_counts: SerialCounts,
@@ -72,6 +80,21 @@ impl Profile {
     pub fn record_timed_run(&mut self, run_time: Duration) {
         self.timed_run_times.rotate_right(1);
         self.timed_run_times[0] = Some(run_time);
+    }
+
+    /// Returns the delayed period, unless it ended long before `time_ms`.
+    fn get_delayed_period_ms(&self, time_ms: u64) -> Option<&RangeInclusive<u64>> {
+        self.delayed_period_ms.as_ref().filter(|period| time_ms <= period.end() + MAX_CATCH_UP_GAP_MS)
+    }
+
+    /// Notes that a task for `run_at_ms`, whose first run started at `start_ms`, has committed at `end_ms` after a slow run
+    /// that depended on its time.
+    pub fn record_timed_task(&mut self, run_at_ms: u64, start_ms: u64, end_ms: u64) {
+        let period = self
+            .get_delayed_period_ms(start_ms)
+            .filter(|period| period.contains(&run_at_ms) || start_ms <= *period.end());
+        self.delayed_period_ms =
+            Some(period.map_or(start_ms, |period| start_ms.min(*period.start()))..=end_ms);
     }
 
     pub fn record_serial_counts(&mut self, counts: &SerialCounts) {
@@ -140,6 +163,13 @@ impl Profiles {
     /// Returns the longest of the recent runs that depended on their times. Repeating a quick run costs less than repeating a long one.
     pub fn get_timed_run_time(&self, id: ProfileId) -> Option<Duration> {
         self.profiles[id.0].timed_run_times.into_iter().flatten().max()
+    }
+
+    /// Returns whether `work`, which has the profile `id` and starts at `time_ms`, is a task that came due in the delayed period.
+    pub fn may_catch_up(&self, id: ProfileId, work: &Work, time_ms: u64) -> bool {
+        let Work::Task(task) = work else { return false };
+        let period = self.profiles[id.0].get_delayed_period_ms(time_ms);
+        period.is_some_and(|period| period.contains(&task.position.get_run_at_ms()))
     }
 
     pub fn get_mut(&mut self, id: ProfileId) -> &mut Profile {

@@ -20,6 +20,8 @@ pub(super) struct Inputs {
     pub time_ms: u64,
     /// A second run keeps it. A new one would favour the random choices that cause no conflict.
     pub random_seed: [u8; 32],
+    /// Whether it is a task that came due during a slow run which waited for its time. See `Profile::delayed_period_ms`.
+    pub may_catch_up: bool,
 }
 
 /// Why a run left no trace on the overlay.
@@ -58,7 +60,7 @@ impl Runner {
     pub fn run_call(
         &mut self,
         overlay: &mut Overlay,
-        Inputs { time_ms, random_seed }: Inputs,
+        Inputs { time_ms, random_seed, .. }: Inputs,
         call: &Mutation,
         origin: CallOrigin,
         time_limit: Option<Duration>,
@@ -112,7 +114,7 @@ impl Runner {
         if let Err(error) = self.interpreter.borrow_mut().load_bundle(overlay.base()) {
             return Ok(Some(error));
         }
-        let mut transaction = overlay.begin_task(inputs.time_ms, task);
+        let mut transaction = overlay.begin_delayed_task(inputs.time_ms, task, inputs.may_catch_up);
         let run_handler =
             |interpreter: &mut Interpreter| interpreter.run_task(&mut transaction, task, inputs.random_seed);
         let interpreter = &mut *self.interpreter.borrow_mut();

@@ -240,7 +240,8 @@ impl Scheduler {
             let run_time = profile.and_then(|id| self.profiles.get_mut(id).run_time);
             let charged_time = run_time.filter(|_| self.window.len() > 0).unwrap_or_default();
             self.charge_work(work.get_flow_ids(), charged_time);
-            let inputs = Inputs { time_ms, random_seed: self.draw_seed() };
+            let may_catch_up = profile.is_some_and(|id| self.profiles.may_catch_up(id, &work, time_ms));
+            let inputs = Inputs { time_ms, random_seed: self.draw_seed(), may_catch_up };
             let item = Item { work, inputs, profile, charged_time, entered_at: now };
             if self.window.push_back(item, profile.map(|id| self.profiles.get_mut(id)), overlay, outbox) {
                 return true;
@@ -289,7 +290,9 @@ impl Scheduler {
             return;
         };
         let profile = Some(self.profiles.find_task_id(overlay.base().catalog(), task.handler));
-        let (work, inputs) = (Work::Task(task), Inputs { random_seed: self.draw_seed(), ..inputs });
+        let work = Work::Task(task);
+        let may_catch_up = profile.is_some_and(|id| self.profiles.may_catch_up(id, &work, inputs.time_ms));
+        let inputs = Inputs { random_seed: self.draw_seed(), may_catch_up, ..inputs };
         self.window.push_front(Item { work, inputs, profile, charged_time: Duration::ZERO, entered_at });
     }
 
@@ -324,7 +327,9 @@ impl Scheduler {
         outbox: &mut Outbox,
     ) {
         let time_ms = call.choose_time_ms(time_ms).max(turn.get_min_time_ms());
-        let (work, inputs) = (call.work.clone(), Inputs { time_ms, random_seed: call.random_seed });
+        let may_catch_up = self.profiles.may_catch_up(call.profile, &call.work, time_ms);
+        let (work, inputs) =
+            (call.work.clone(), Inputs { time_ms, random_seed: call.random_seed, may_catch_up });
         let item =
             Item { work, inputs, profile: Some(call.profile), charged_time: Duration::ZERO, entered_at: now };
         let (is_serial, is_large) = (matches!(turn, Turn::Serial), matches!(turn, Turn::Large));
@@ -553,6 +558,12 @@ impl Scheduler {
                 }
                 let ending =
                     work.commit_slow_result(overlay, inputs.time_ms, &result, reservation.map(Rc::as_ref));
+                if let (Work::Task(task), Some(start_ms)) = (&item.work, reruns.first_start_ms)
+                    && result.required_time_ms.is_some()
+                    && overlay.last_seq() > min_base_seq
+                {
+                    profile.record_timed_task(task.position.get_run_at_ms(), start_ms, overlay.time_ms());
+                }
                 ending.map_err(|cause| {
                     reruns.add_run(cause, run_time, result.speculation.as_ref(), &mut profile.conflicts)
                 })

@@ -303,7 +303,11 @@ impl SlowCalls {
             has_reservation: call.reruns.reservation.is_some(),
             base: base.clone(),
             work: call.work.share_with_worker(),
-            inputs: Inputs { time_ms: start_ms + lead.as_millis() as u64, random_seed: call.random_seed },
+            inputs: Inputs {
+                time_ms: start_ms + lead.as_millis() as u64,
+                random_seed: call.random_seed,
+                may_catch_up: profiles.may_catch_up(call.profile, &call.work, first_start_ms),
+            },
             prediction: overlay
                 .predict_turn(0, &SerialCounts::default(), &SerialCounts::default())
                 .set_slow_run(self.job_count, first_start_ms),

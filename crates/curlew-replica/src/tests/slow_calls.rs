@@ -660,11 +660,29 @@ fn a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_vari
 }
 
 #[test]
-#[should_panic(expected = "known issue: a repeated run of a recurring task skips an occurrence")]
 fn a_recurring_task_that_reads_the_time_skips_no_occurrence_if_one_run_nearly_fills_its_interval() {
     let outcomes = run_timed_task(|index| if index == 4 { SLOW_TIME * 17 / 2 } else { SLOW_TIME });
-    assert!(outcomes.len() >= 8 && outcomes.iter().all(|outcome| outcome == "timed"), "{outcomes:?}");
-    assert_eq!(outcomes.len(), 10, "known issue: a repeated run of a recurring task skips an occurrence");
+    assert_eq!(outcomes, ["timed"; 10]);
+}
+
+#[test]
+fn a_recurring_task_that_reads_the_time_coalesces_what_it_missed_between_its_runs() {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("scheduleTimedSpin", 3, 1, "{}"));
+    leader.run_jobs_until(Duration::from_millis(1_500));
+    // The occurrences at 2, 3 and 4 s run as one.
+    leader.now = Duration::from_millis(4_100);
+    leader.run_jobs_until(Duration::from_millis(4_900));
+    assert_eq!(leader.task_outcomes, ["timed"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a task that always waits for its time falls behind")]
+fn a_recurring_task_that_reads_the_time_keeps_up_if_each_run_nearly_fills_its_interval() {
+    // Each run takes 920 ms, so the tenth could end by 11 s.
+    let outcomes = run_timed_task(|_| SLOW_TIME * 8);
+    assert!(outcomes.len() >= 7 && outcomes.iter().all(|outcome| outcome == "timed"), "{outcomes:?}");
+    assert_eq!(outcomes.len(), 10, "known issue: a task that always waits for its time falls behind");
 }
 
 /// Returns the outcomes of a task that reads the time, and is due each second through 10 s. `get_run_time` gets their count so far.

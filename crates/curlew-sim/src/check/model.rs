@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_state::{Effect, TaskOccurrence};
+use curlew_state::{Effect, MAX_CATCH_UP_COUNT, TaskOccurrence};
 use curlew_types::SystemCode;
 use serde_json::{Value, json};
 
@@ -281,7 +281,16 @@ impl Model {
             let run_at_ms = find_run_time_ms(backoff_ms, (previous_time_ms, time_ms)) + backoff_ms;
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });
         } else if let Handler::Tick { every_ms, .. } = task.handler {
-            interval_count += (find_run_time_ms(every_ms, start_range_ms) - task.due_ms) / every_ms;
+            // Beside slow tasks, one that is only a few occurrences behind may skip none.
+            let count_intervals = |time_ms: u64| time_ms.saturating_sub(task.due_ms) / every_ms;
+            let own_count = count_intervals(task.run_at_ms);
+            let is_catching_up = next_run_at_ms == Some(task.due_ms + (own_count + 1) * every_ms)
+                && count_intervals(start_range_ms.0) < own_count + MAX_CATCH_UP_COUNT as u64;
+            interval_count += if is_catching_up {
+                own_count
+            } else {
+                count_intervals(find_run_time_ms(every_ms, start_range_ms))
+            };
             self.tasks
                 .insert(key.to_owned(), Task::new(task.handler, task.due_ms + interval_count * every_ms));
         }

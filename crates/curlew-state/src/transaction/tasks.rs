@@ -104,11 +104,16 @@ pub(super) fn record_failure(
 impl Transaction<'_> {
     /// Consumes the occurrence before the handler runs, so that the handler's own changes to its key
     /// take precedence.
-    pub(crate) fn consume_occurrence(&mut self, occurrence: &TaskOccurrence) {
+    pub(crate) fn consume_occurrence(&mut self, occurrence: &TaskOccurrence, may_catch_up: bool) {
         let overlay = self.source.get_overlay().expect("a task's transaction is writable");
         // An occurrence that falls due during a slow run is not missed, although the run's time may follow it.
         let start_ms = overlay.slow_run.map_or(self.time_ms, |run| run.start_ms);
-        let next = read_occurring_task(overlay, occurrence, start_ms).advance_occurrence(start_ms);
+        let task = read_occurring_task(overlay, occurrence, start_ms);
+        let next = if may_catch_up {
+            task.advance_without_skipping(start_ms)
+        } else {
+            task.advance_occurrence(start_ms)
+        };
         record_task_write(overlay, occurrence.key.clone(), next);
         self.occurrence = Some(occurrence.clone());
     }

@@ -75,6 +75,18 @@ fn interval_keeps_its_phase_and_coalesces_missed_occurrences() {
 }
 
 #[test]
+fn a_delayed_task_skips_no_occurrence_until_four_later_ones_are_due() {
+    for (offset_ms, next_offset_ms) in [(130, 200), (499, 200), (500, 600)] {
+        let mut fixture = Fixture::new();
+        let options = ScheduleOptions { every_ms: Some(100), ..KEYED };
+        fixture.execute(|transaction| schedule_task(transaction, options)).unwrap();
+        let task = fixture.overlay.get_due_task(START_MS + offset_ms).unwrap();
+        fixture.overlay.begin_delayed_task(START_MS + offset_ms, &task, true).commit_task(Ok(Payload::NULL));
+        assert_eq!(fixture.get_committed_task().unwrap().due_ms, START_MS + next_offset_ms);
+    }
+}
+
+#[test]
 fn task_may_reschedule_or_cancel_its_own_key() {
     let mut fixture = Fixture::new();
     let every = |every_ms| ScheduleOptions { every_ms: Some(every_ms), ..KEYED };
