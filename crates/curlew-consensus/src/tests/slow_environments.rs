@@ -38,7 +38,7 @@ fn leader_does_not_hand_over_to_a_disk_that_is_as_slow() {
 
 #[test]
 fn followers_stay_ready_on_long_links_and_stop_within_a_second_of_a_partition() {
-    for round_trip_ms in [450, 700, 900] {
+    for round_trip_ms in [450, 700, 900, 950, 996] {
         let (mut cluster, _) = start_cluster::<5>();
         cluster.latency = milliseconds(round_trip_ms / 2)..milliseconds(round_trip_ms / 2 + 1);
         run_load(&mut cluster, 40, |_| {});
