@@ -13,6 +13,8 @@ use crate::core::output::{LinkId, OutputQueue};
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A link that is silent for this long is closed, because its socket may be half-open.
 const LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same until its first message, which takes three round trips of up to 1 s.
+const OPEN_TIMEOUT: Duration = Duration::from_millis(3_500);
 /// How long a new link may take to deliver its first status, before its address counts as silent.
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node lags if it has not applied what most other members reported this long ago.
@@ -75,7 +77,7 @@ impl Link {
     }
 
     pub fn has_timed_out(&self, now: Duration) -> bool {
-        now >= self.heard_at + LINK_TIMEOUT
+        now >= self.heard_at + if self.heard_at == self.opened_at { OPEN_TIMEOUT } else { LINK_TIMEOUT }
     }
 
     pub fn is_serving(&self, now: Duration) -> bool {
