@@ -29,6 +29,13 @@ One hash of each query's arguments, and one of each mutation's id. A recurring t
 
 ## Open: gateway threads, applying and `verify`
 
-No fix was built. A committed record cannot be skipped without losing it, so blame cannot help the applier. `verify` hashes on all nodes at once, before any could warn another. A gateway thread may crash before it has
-parsed what would identify the request. No input is known to crash any of them, so three tests that are expected to fail check only for an id of the running work:
+No fix was built, in two reviews. An id alone would make the tests below pass and stop no crash:
+
+- **The applier.** Every node applies a record once it commits, so they crash together. Refusing it afterwards would lose a committed record, and the later ones were computed on top of it.
+- **`verify`.** All nodes hash at once, before any could warn another, so blame would only refuse a second run on a cluster that has already stopped. One node would have to hash first while the others keep their versions
+  pinned, past today's 10 s. That needs new peer messages, and doubles the time of every `verify` and of the memory that its old version holds.
+- **A gateway thread** may crash before it has parsed what would identify the request, and a retry differs in its bytes: the WebSocket mask, the request id, the token. The only stable id is the client's address,
+  which behind a proxy would refuse everybody. A standalone gateway also has no channel to the other gateways.
+
+No input is known to crash any of them, so three tests that are expected to fail check only for an id of the running work:
 `the_hash_of_a_verification_runs_as_work_that_a_crash_blames`, `a_crash_in_the_applier_names_its_work` and `a_gateway_handles_a_request_as_work_that_a_crash_blames`.

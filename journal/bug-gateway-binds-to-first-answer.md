@@ -13,3 +13,7 @@ acknowledged writes there.
 
 **Tests.** In `gateway`: `a_node_of_another_cluster_does_not_bind_the_gateway_by_answering_first`. The reproduction needs a foreign node that serves, so it
 already passed after [the fix for that](bug-foreign-directory-with-same-names.md).
+
+**What stays open.** A starting gateway stays unready while half of `--nodes` are silent and are not members' addresses. Take `--nodes A,B`, where A answers for a cluster that does not list B, and B is silent. Either B is a removed
+node, or B is the intended cluster and A's address has passed to another one. The gateway has the same flags and messages in both cases, and no disk. Serving, even after a timeout, acknowledges writes in the wrong
+cluster in the second. Only a cluster id in the flags could tell them apart, which is a new option.
