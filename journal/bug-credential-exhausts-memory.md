@@ -1,21 +1,45 @@
-# The holder of a gateway credential can exhaust a node's memory (open)
+# Gateways' links can exhaust a node's memory (partly open)
 
 **Found by** a model developer who read the code for [malformed link messages](bug-malformed-link-messages.md). On a local node with `--memory-limit=1GiB`, one link subscribed to 4.1 million rooms,
 and the node's peak went from 62 to 1,725 MiB. It needed no token.
 
-**Cause.** Only the gateway bounds its rooms, and a node does not trust this one. By reading, more has no bound for the node as a whole: access watches, whose ids the gateway chooses,
-history reads ahead of the stream's start, requests in the router's mailbox, and the number of links, each with up to 64 MiB of identities and 64 MiB of unread responses.
-Honest gateways bound their rooms by their own memory, so many of them, or one on a far larger machine, can also ask more of a node than it has. That was not run to exhaustion.
+**Cause.** Only the gateway bounded what its link makes a node retain. A node does not trust the holder of a gateway credential, and honest gateways bound their rooms by their own memory.
+So many of them, or one on a far larger machine, could also ask more of a node than it has.
 
-**The attempt.** Commit beb7272 counted the subscriptions, watches, waiting history reads and identities of each credential's or relayed link. Past an eighth of the node's memory, it closed the largest link.
-The same flood then peaked at 144 MiB. But it [let one end user stop an honest gateway](bug-link-budget-loop.md), which takes no leaked credential, so it was undone.
+**A failed attempt.** Commit beb7272 closed the largest link past an eighth of the node's memory. That [let one end user stop an honest gateway](bug-link-budget-loop.md), so it was undone.
 
-**What a fix needs.** The node must refuse new work, and keep what it has admitted.
+## The fix
 
-1. The node counts as beb7272 did. It answers a subscription or an access check past the budget with a refusal, which the link protocol lacks, and reports the budget's use in its status.
-2. The gateway turns that into `overloaded` for the join. It charges each caller what the node counts, watches included, and refuses its largest caller first.
-3. A gateway that moves to a fuller node, or whose watches grow when they are checked again, drops the connections of its largest callers until the rest fit. It does not repeat the same set.
-4. Each gateway has a share, so that one cannot starve the others. They all hold the same credential, so a share needs an identity that a holder cannot multiply. The same goes for a limit on links.
-5. Only a link that ignores refusals is closed.
+No limit closes a link now. Each is for the node as a whole, and for every kind of link.
 
-**Tests.** `subscriptions_stay_within_the_memory_limit` and `a_node_accepts_no_more_links_than_it_has_memory_for`, in `security::link_memory`, are expected to fail. Watches, history reads, identities and the mailbox have no test.
+| What | Limit | Past it |
+|---|---|---|
+| Subscriptions | An eighth of the memory | The node refuses the one `Subscribe`, and the gateway fails the joins that name its rooms with `overloaded`. |
+| Access watches | A sixteenth. In its last quarter, a watch covers whole tables and indexes, and so is small. | The verdict covers only the version that it read. The gateway already handles that: it checks again before each event, and in the background. |
+| History reads that wait for the stream | 16 MiB | `AnswerDiscarded`, after which the gateway asks again. |
+| The router's mailbox | 4 MiB of encoded requests for each link | The link's reader waits until the router has handled them. |
+
+A first version did not widen watches. In the tester's case of 28,000 memberships whose rule reads 60 rows, most then had none, and their checks delayed events by 7 s. With widening, the longest delay is 250 ms.
+
+A node cannot tell which user a subscription serves. So `Subscribe` says what its caller's rooms hold in the gateway, and the node applies the rule of every other pool: a caller may hold three times
+what is free. One user is therefore refused while the others still join.
+
+A gateway that moves to a fuller node has some of its subscriptions refused. Before its stream starts, it ends the connections that are in those rooms, with `overloaded`. They have lost nothing,
+because the frontier has not moved, and their resumes are admitted like joins. The other listeners stay, and so does the link.
+
+**Cost.** The link protocol changed. A node whose subscriptions took over an eighth of its memory now refuses joins. A refused request of a move has up to 4,096 rooms of any callers, so small callers can lose
+their connection once. A gateway does not look for a node with more capacity. A listener without a watch costs a check before each delivery, and up to 5,000 background checks a second for each gateway.
+While its socket is blocked with events unread, its checks follow each other without a pause. Speed was not measured.
+
+**Tests.** In `security::link_memory`, the five that are not expected to fail. In the gateway's `links`: `a_refused_subscription_fails_only_the_joins_that_name_its_rooms` and
+`a_move_to_a_fuller_node_ends_only_the_listeners_of_refused_rooms_which_resume_without_a_loss`. With random faults: `no_listener_skips_an_event_when_nodes_refuse_subscriptions`.
+
+## Open: what each link holds by itself
+
+A link may hold 64 MiB of identities, 64 MiB of unread responses, and a message of 64 MiB, which by reading is far larger once decoded. The holder of a credential can open any number of links.
+
+A limit on links by that worst case would admit five on a node with 1 GiB, and an honest gateway opens one or two for each thread. A limit on their sum needs a way to refuse, or else it closes honest links again:
+the sender fills the table of identities without asking, and a link that acknowledges events without reading them can only be closed. A fix needs limits that the node grants to each link and can lower, and
+an identity for each gateway that a holder of the shared credential cannot multiply. That is a feature, and was not built. For the same reason, such a holder can fill the limit on subscriptions, so that others' joins are refused.
+
+Expected to fail: `a_node_accepts_no_more_links_than_it_has_memory_for` and `the_identities_of_all_links_stay_within_the_memory_limit`.

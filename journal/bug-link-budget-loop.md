@@ -12,3 +12,5 @@ The budget's tests used raw links, so none saw what a real gateway does after th
 **Cost.** The holder of a leaked credential can exhaust a node's memory with subscriptions again, as in a382b02. That bug's file has the design that a fix needs. No format changed.
 
 **Test.** `security::link_memory::a_link_stays_open_while_its_subscriptions_fit_the_memory`, which fails on a build with the budget. In both of the tester's cases, no listener now loses its connection or stalls. The budget's six tests went with it.
+
+**Later.** [A budget that refuses single requests](bug-credential-exhausts-memory.md) followed. The test above became `subscriptions_past_the_budget_are_refused_on_an_open_link_until_others_end`.

@@ -20,7 +20,7 @@ use crate::transport::{Connection, MessageSender, PolledConnection, TransportCon
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 14;
+const LINK_VERSION: u8 = 15;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -173,13 +173,14 @@ pub(crate) fn encode_and_send_messages<Message>(
     }
 }
 
+/// Passes each transport message's link messages to `handle_batch`, with their encoded size.
 pub(crate) fn receive_messages<Message: DeserializeOwned>(
     connection: Connection,
-    mut handle_batch: impl FnMut(Vec<Message>),
+    mut handle_batch: impl FnMut(Vec<Message>, usize),
 ) {
     let (remote, sender) = (connection.get_remote_name().clone(), connection.get_sender());
     let reason = connection.receive_messages(|bytes| match decode_messages(&bytes) {
-        Ok(messages) if !sender.is_closed() => handle_batch(messages),
+        Ok(messages) if !sender.is_closed() => handle_batch(messages, bytes.len()),
         Ok(_) => {}
         Err(error) => {
             tracing::warn!(%remote, %error, "closing a gateway link after an unreadable message");

@@ -1,7 +1,7 @@
 //! Delivers the state machines' outputs: to other threads, to peers and to gateways.
 //!
 //! The mailboxes are unbounded, because a machine must never wait for another. Each is bounded at its
-//! source instead: by the gateways' limits on requests, by their credits, by the
+//! source instead: by the gateways' limits on requests, by their credits, by the pace of the links' readers, by the
 //! executor's limit on pending records, and by consensus's on entries in flight.
 
 use std::collections::HashMap;

@@ -115,7 +115,9 @@ impl LinkPoller {
         *heard_at = Instant::now();
         let (mut pending, mut is_open, mut has_more) = (PendingSteps::default(), true, true);
         while is_open && has_more {
+            let mut size_bytes = 0;
             let received = connection.read_messages(|bytes| {
+                size_bytes += bytes.len();
                 match decode_messages(bytes).and_then(|requests| identities.decode_requests(requests)) {
                     Ok(requests) if is_open => link.receive_requests(requests, outbox),
                     Ok(_) => {}
@@ -126,6 +128,7 @@ impl LinkPoller {
                 }
             });
             pending = pending.merge(dispatcher.deliver_outputs(outbox));
+            link.pace_reader(size_bytes);
             is_open &= received
                 .as_ref()
                 .inspect_err(|reason| tracing::debug!(%reason, "a gateway link has closed"))

@@ -16,6 +16,10 @@ use crate::remote_sink::RemoteSink;
 use crate::token_checks::serve_token_checks;
 use crate::transport::{Connection, Purpose, TransportConfig, dial_relayed_link};
 
+/// After this size of requests, a link's reader waits for the router. That bounds the router's mailbox even if the
+/// gateway ignores its window.
+const MAX_UNDRAINED_BYTES: usize = 4 << 20;
+
 /// Where a link's responses go, and its requests if this node only relays it.
 pub(crate) struct LinkEnds {
     pub sink: Arc<dyn LinkSink>,
@@ -32,7 +36,7 @@ impl LinkEnds {
                 Ok(connection)
                     if self.relay.set(Some(RequestSender::new(connection.get_sender()).into())).is_ok() =>
                 {
-                    receive_messages(connection, |responses| self.sink.deliver(responses));
+                    receive_messages(connection, |responses, _| self.sink.deliver(responses));
                 }
                 Ok(_) => {}
                 Err(error) => tracing::debug!(%address, %error, "cannot relay a link to the leader"),
@@ -51,6 +55,8 @@ pub(crate) struct NodeLink {
     id: LinkId,
     ends: Arc<LinkEnds>,
     dispatcher: Arc<Dispatcher>,
+    /// The encoded size of the requests since the reader last waited for the router.
+    undrained_bytes: usize,
 }
 
 impl NodeLink {
@@ -59,11 +65,20 @@ impl NodeLink {
         let ends = Arc::new(LinkEnds { sink, relay: OnceLock::new() });
         let id = dispatcher.register_link(Arc::clone(&ends));
         dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::LinkOpened(id))));
-        Self { id, ends, dispatcher: Arc::clone(dispatcher) }
+        Self { id, ends, dispatcher: Arc::clone(dispatcher), undrained_bytes: 0 }
     }
 
     pub fn get_id(&self) -> LinkId {
         self.id
+    }
+
+    /// Counts delivered requests of `size_bytes`, and blocks while the router is too far behind them.
+    pub fn pace_reader(&mut self, size_bytes: usize) {
+        self.undrained_bytes += size_bytes;
+        if self.undrained_bytes >= MAX_UNDRAINED_BYTES {
+            self.undrained_bytes = 0;
+            self.dispatcher.router.drain_mailbox(&self.dispatcher);
+        }
     }
 
     /// See [`LinkReceiver::receive_requests`](curlew_replica::LinkReceiver::receive_requests).
@@ -131,7 +146,7 @@ pub(crate) fn serve_remote_link(
         _ => {
             let mut link = HandOffLink::open(dispatcher, sink);
             let mut identities = IdentityDecoder::default();
-            receive_messages(connection, |requests| {
+            receive_messages(connection, |requests, size_bytes| {
                 let Ok(mut requests) = identities.decode_requests(requests) else { return sender.close() };
                 let now_ms = read_unix_time_ms();
                 requests.retain_mut(|request| {
@@ -143,6 +158,7 @@ pub(crate) fn serve_remote_link(
                     false
                 });
                 link.send(requests);
+                link.link.pace_reader(size_bytes);
             });
         }
     }

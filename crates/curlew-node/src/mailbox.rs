@@ -45,8 +45,12 @@ impl<Input> Mailbox<Input> {
         sleeper.inspect(|sleeper| sleeper.unpark());
     }
 
+    pub fn len(&self) -> usize {
+        self.0.lock().inputs.len()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.lock().inputs.is_empty()
+        self.len() == 0
     }
 
     /// Moves up to `limit` inputs to `taken`, without waiting.

@@ -11,7 +11,7 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use curlew_replica::{Outbox, StateMachine};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::dispatcher::{Dispatcher, PendingSteps};
 use crate::machine_thread::{MAX_INPUTS_PER_STEP, spawn_thread, step_machine};
@@ -75,7 +75,25 @@ impl<Machine: StateMachine> SharedMachine<Machine> {
 
     /// Like [`Self::try_step`], but also returns whether inputs remain. The caller must then run or wake the machine.
     pub fn try_step_keeping_inputs(&self, dispatcher: &Dispatcher) -> (PendingSteps, bool) {
-        let Some(mut guard) = self.stepper.try_lock() else { return Default::default() };
+        self.stepper.try_lock().map(|guard| self.run_locked_step(guard, dispatcher)).unwrap_or_default()
+    }
+
+    /// Blocks until the machine has handled the inputs that are now in its mailbox, if it has started.
+    pub fn drain_mailbox(&self, dispatcher: &Dispatcher) {
+        for _ in 0..self.mailbox.len().div_ceil(MAX_INPUTS_PER_STEP) {
+            let (pending, has_inputs) = self.run_locked_step(self.stepper.lock(), dispatcher);
+            dispatcher.wake_threads(pending);
+            if has_inputs {
+                self.wake_thread();
+            }
+        }
+    }
+
+    fn run_locked_step(
+        &self,
+        mut guard: MutexGuard<'_, Option<Stepper<Machine>>>,
+        dispatcher: &Dispatcher,
+    ) -> (PendingSteps, bool) {
         // The machine's first step takes the inputs that were sent before it started.
         let Some(stepper) = guard.as_mut() else { return Default::default() };
         let (pending, wake_at) = stepper.run_step(&self.mailbox, dispatcher);

@@ -35,7 +35,7 @@ type TokenResult = Result<Identity, CallError>;
 /// Serves the node's end until it closes.
 pub(crate) fn serve_token_checks(tokens: &TokenVerifier, connection: Connection) {
     let sender = connection.get_sender();
-    receive_messages(connection, |batch: Vec<String>| {
+    receive_messages(connection, |batch: Vec<String>, _| {
         for token in batch {
             send_messages::<TokenResult>(&sender, &[delegate_token(tokens, token, read_unix_time_ms())]);
         }
@@ -267,7 +267,7 @@ mod tests {
     fn start_refusing_node(name: &'static str, answer_count: usize) -> Arc<str> {
         start_node(create_config(), move |connection| {
             let (sender, mut indexes) = (connection.get_sender(), 0..answer_count);
-            receive_messages(connection, |_: Vec<String>| {
+            receive_messages(connection, |_: Vec<String>, _| {
                 if indexes.next().is_some() {
                     send_messages::<TokenResult>(&sender, &[Err(CallError::app(name, "", None))]);
                 }

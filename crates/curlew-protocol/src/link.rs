@@ -41,12 +41,14 @@ pub enum LinkRequest {
         /// Whether the gateway prefers no node, and so follows [`LinkResponse::MoveStream`].
         is_movable: bool,
     },
-    /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access.
+    /// Adds rooms to the event stream. Answered by `Subscribed` or `SubscriptionRefused`. It checks no access.
     Subscribe {
         /// Echoed in the response.
         id: RequestId,
         /// The rooms.
         rooms: Vec<RoomAddress>,
+        /// What the rooms of the joining caller hold in the gateway. A node refuses the largest callers first.
+        caller_bytes: usize,
     },
     /// Removes rooms from the event stream.
     Unsubscribe {
@@ -305,7 +307,7 @@ pub enum LinkResponse {
         sent_bytes: u64,
     },
     /// Replaces a `Reply`, an `Authorized` or a `History` for which the link's queue had no capacity. The request
-    /// has run.
+    /// has run. It also answers a `ReadHistory` that would have to wait behind too many others.
     AnswerDiscarded {
         /// The request's id.
         id: RequestId,
@@ -314,6 +316,11 @@ pub enum LinkResponse {
     AdminPart(String),
     /// Part of the event stream: the end of a version in a new branch. It precedes every frontier in that branch.
     BranchChanged(Cursor),
+    /// Answers a `Subscribe` for which the node has no memory. None of its rooms was added.
+    SubscriptionRefused {
+        /// The request's id.
+        id: RequestId,
+    },
 }
 
 impl LinkResponse {

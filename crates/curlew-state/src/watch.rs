@@ -131,11 +131,11 @@ impl ReadTracker {
         let mut reads = self.reads.into_inner();
         reads.sort_unstable();
         reads.dedup();
-        if reads.len() > MAX_READ_COUNT {
-            reads.dedup_by_key(|read| read.tree);
-            reads.iter_mut().for_each(|read| *read = Read::from_prefix(read.tree, &[]));
+        let mut dependencies = Dependencies { reads: reads.into(), has_read_time: self.has_read_time.get() };
+        if dependencies.get_read_count() > MAX_READ_COUNT {
+            dependencies.widen_to_trees();
         }
-        Dependencies { reads: reads.into(), has_read_time: self.has_read_time.get() }
+        dependencies
     }
 }
 
@@ -151,6 +151,20 @@ impl Dependencies {
     /// Returns whether the transaction read neither the state nor the time.
     pub fn is_empty(&self) -> bool {
         self.reads.is_empty() && !self.has_read_time
+    }
+
+    /// Returns the number of keys and ranges that it depends on.
+    pub fn get_read_count(&self) -> usize {
+        self.reads.len()
+    }
+
+    /// Replaces the reads of each tree by one of the whole tree, unless that saves none.
+    pub fn widen_to_trees(&mut self) {
+        let mut reads = Vec::from_iter(self.reads.iter().map(|read| Read::from_prefix(read.tree, &[])));
+        reads.dedup();
+        if reads.len() < self.reads.len() {
+            self.reads = reads.into();
+        }
     }
 
     /// Returns the trees that it read.

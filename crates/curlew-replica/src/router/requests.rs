@@ -19,6 +19,9 @@ use crate::query_worker::{QueryRequest, QueryWork};
 use crate::route::{Route, choose_call_route, choose_join_route, choose_read_route};
 use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress};
 
+/// The memory of the history reads that wait for the node's state. A gateway repeats those beyond it.
+const MAX_WAITING_HISTORY_BYTES: usize = 16 << 20;
+
 /// The executor's refusal of a mutation. It holds only if this node still led after the mutation arrived.
 pub struct UnconfirmedRefusal {
     pub(crate) received: ReceivedMutation,
@@ -131,11 +134,13 @@ impl Router {
                 return outbox.respond(link, LinkResponse::Probed { id, applied_seq: self.version.seq() });
             }
             LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
-            LinkRequest::Subscribe { id, rooms } => return self.streams.subscribe(link, id, rooms, outbox),
+            LinkRequest::Subscribe { id, rooms, caller_bytes } => {
+                return self.streams.subscribe(link, id, rooms, caller_bytes, outbox);
+            }
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
             LinkRequest::Acknowledge { window_bytes } => return self.streams.acknowledge(link, window_bytes),
             LinkRequest::ReadHistory { id, rooms, after, max_bytes } => {
-                return self.deferred_history.push(HistoryRequest { link, id, rooms, after, max_bytes });
+                return self.deferred_history.push(HistoryRequest::new(link, id, rooms, after, max_bytes));
             }
         };
         let mut address = ReplyAddress::new(link, id);
@@ -305,12 +310,17 @@ impl Router {
         if let Some(id) = self.barriers.take_barrier_request() {
             outbox.push(Output::Driver(DriverInput::RequestBarrier(id)));
         }
+        let mut waiting_bytes = 0;
         self.deferred_history.retain(|request| {
-            let is_readable = self.streams.can_read_history(request.link, &self.version);
-            if is_readable {
+            if self.streams.can_read_history(request.link, &self.version) {
                 self.streams.read_history(request, &self.version, outbox);
+                return false;
             }
-            !is_readable
+            waiting_bytes += request.size_bytes;
+            if waiting_bytes > MAX_WAITING_HISTORY_BYTES {
+                outbox.respond(request.link, LinkResponse::AnswerDiscarded { id: request.id });
+            }
+            waiting_bytes <= MAX_WAITING_HISTORY_BYTES
         });
     }
 

@@ -21,6 +21,9 @@ const MAX_LOGGED_VERSIONS: usize = 1024;
 const MAX_LOGGED_KEY_BYTES: usize = 1 << 20;
 /// How long the applier goes on listing the keys of a tree without watchers, since they usually return.
 const TREE_RETENTION: Duration = Duration::from_secs(10);
+/// The memory of a watch, and of each read that it depends on.
+const WATCH_OVERHEAD_BYTES: usize = 128;
+const READ_BYTES: usize = 96;
 
 type WatchKey = (LinkId, GrantId);
 
@@ -28,6 +31,10 @@ struct Watch {
     dependencies: Dependencies,
     /// When its verdict expires, if the function read the time.
     expires_ms: u64,
+}
+
+fn measure_watch(dependencies: &Dependencies) -> usize {
+    WATCH_OVERHEAD_BYTES + READ_BYTES * dependencies.get_read_count()
 }
 
 /// The writes of the records between two versions.
@@ -87,6 +94,8 @@ struct WatchTable {
     watches: BTreeMap<WatchKey, Watch>,
     index: WatchIndex<WatchKey>,
     expiries: BTreeSet<(u64, WatchKey)>,
+    /// The sum of [`measure_watch`] over `watches`.
+    size_bytes: usize,
 }
 
 impl WatchTable {
@@ -94,6 +103,7 @@ impl WatchTable {
         self.remove(key);
         self.index.insert(key, &watch.dependencies);
         self.expiries.extend(watch.dependencies.has_read_time.then_some((watch.expires_ms, key)));
+        self.size_bytes += measure_watch(&watch.dependencies);
         self.watches.insert(key, watch);
     }
 
@@ -101,6 +111,7 @@ impl WatchTable {
         if let Some(watch) = self.watches.remove(&key) {
             self.index.remove(key, &watch.dependencies);
             self.expiries.remove(&(watch.expires_ms, key));
+            self.size_bytes -= measure_watch(&watch.dependencies);
         }
     }
 
@@ -141,6 +152,8 @@ pub(super) struct AccessWatches {
     /// The links that have asked for an event stream.
     links: BTreeSet<LinkId>,
     table: WatchTable,
+    /// The limit of the table's size. A verdict past it covers only its own version, so the gateway asks again.
+    max_bytes: usize,
     log: WriteLog,
     /// No deploy has followed this record. The state cannot tell, because it omits deploys that change only code.
     reset_seq: Seq,
@@ -150,6 +163,10 @@ pub(super) struct AccessWatches {
 }
 
 impl AccessWatches {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { max_bytes, ..Self::default() }
+    }
+
     /// Adds `link`, whose stream continues from `after`, and tells it of a deploy that it may have missed.
     pub fn open_link(&mut self, link: LinkId, after: Option<Cursor>, version: &Version, outbox: &mut Outbox) {
         let has_missed_deploy = after.is_some_and(|after| self.reset_seq > after.position.seq);
@@ -201,11 +218,17 @@ impl AccessWatches {
         let (mut new_watches, mut expired) = (WatchTable::default(), BTreeMap::new());
         let mut verdicts = Vec::with_capacity(results.len());
         for (grant, result) in results {
+            let used_bytes = self.table.size_bytes + new_watches.size_bytes;
             let verdict = match result {
                 Err(verdict) => verdict,
                 Ok(_) if !is_logged => AccessVerdict::AllowedThrough(checked_seq),
                 Ok(dependencies) if dependencies.is_empty() => AccessVerdict::Allowed,
-                Ok(dependencies) => {
+                Ok(_) if used_bytes >= self.max_bytes => AccessVerdict::AllowedThrough(checked_seq),
+                Ok(mut dependencies) => {
+                    // A watch of whole trees is small, and costs checks only when they are written.
+                    if used_bytes >= self.max_bytes / 4 * 3 {
+                        dependencies.widen_to_trees();
+                    }
                     let expires_ms = time_ms + ACCESS_TIME_VALIDITY_MS;
                     new_watches.insert((link, grant), Watch { dependencies, expires_ms });
                     AccessVerdict::Watched

@@ -1,19 +1,41 @@
-//! The memory that a node retains for the links of a gateway credential.
+//! The memory that a node retains for its gateways' links.
+
+use std::sync::Arc;
 
 use curlew_node::WireRequest;
 use curlew_node::transport::Connection;
+use curlew_protocol::access::{
+    AccessCheck, AccessRequest, AccessResponse, AccessVerdict, GrantId, MAX_CHECKS_PER_REQUEST,
+};
 use curlew_protocol::codec::{encode_link_message, take_link_message};
-use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_protocol::link::{CallMode, LinkRequest, LinkResponse};
+use curlew_types::{Arguments, Auth, Dialect, Payload, Position, RoomAddress, Seq};
 
 use super::gateway_credential::dial_with_credential;
 use super::hostile_input::read_peak_memory_kib;
 use super::*;
 
+const SOURCE: &str = r#"
+export const bans = table({ id: t.int() }, { primaryKey: "id" });
+const events = { note: t.int() };
+const access = (ctx) => Array.from({ length: 64 }, (_, id) => ctx.db.get(bans, id)).every((row) => row === null);
+export const guarded = room({ key: t.int(), events, access });
+export const feed = room({ key: t.string(), events, access: "public" });
+export const post = mutation({ args: { key: t.string() }, handler: (ctx, { key }) => ctx.emit(feed, key, "note", 1) });
+export const postGuarded = mutation({
+  args: { isBan: t.bool() },
+  handler(ctx, { isBan }) {
+    if (isBan) ctx.db.insert(bans, { id: 0 });
+    else ctx.emit(guarded, 0, "note", 1);
+  },
+});
+"#;
+
 const MEMORY_LIMIT_KIB: u64 = 256 << 10;
-/// The subscriptions of this many calls of [`Link::subscribe_rooms`] take over an eighth of the memory limit.
-const FITTING_REQUEST_COUNT: u64 = 24;
-/// The addresses alone of this many calls of [`Link::subscribe_rooms`] exceed the memory limit.
+/// The addresses alone of this many results of [`list_rooms`] exceed the memory limit.
 const EXCESS_REQUEST_COUNT: u64 = 400;
+/// The watches of this many full requests for `guarded` exceed a sixteenth of the memory limit, even if widened.
+const EXCESS_CHECK_REQUEST_COUNT: u64 = 1_000;
 
 struct Link {
     connection: Connection,
@@ -26,67 +48,225 @@ impl Link {
         Self { version: connection.receive_message().unwrap()[0], connection }
     }
 
-    fn send_request(&mut self, request: LinkRequest) -> bool {
+    fn send_request(&mut self, request: &WireRequest) -> bool {
         let mut bytes = vec![self.version];
-        encode_link_message(&WireRequest::Plain(request), &mut bytes);
+        encode_link_message(request, &mut bytes);
         self.connection.get_sender().send(bytes).is_ok()
     }
 
-    fn is_open(&mut self) -> bool {
-        if !self.send_request(LinkRequest::Echo) {
-            return false;
-        }
-        while let Ok(message) = self.connection.receive_message() {
+    /// Sends `request`, and returns the first value that `select` finds in a response, unless the link closes.
+    fn await_answer<T>(
+        &mut self,
+        request: LinkRequest,
+        select: impl Fn(LinkResponse) -> Option<T>,
+    ) -> Option<T> {
+        self.send_request(&WireRequest::Plain(request));
+        loop {
+            let message = self.connection.receive_message().ok()?;
             let mut rest = &message[1..];
             while !rest.is_empty() {
-                if matches!(take_link_message(&mut rest).unwrap(), LinkResponse::Echo) {
-                    return true;
+                if let Some(value) = select(take_link_message(&mut rest).unwrap()) {
+                    return Some(value);
                 }
             }
         }
-        false
     }
 
-    /// Subscribes to 4,096 rooms that no other `id` names. Returns whether the link is open afterwards.
-    fn subscribe_rooms(&mut self, id: u64) -> bool {
-        let rooms = (0..4_096).map(|index| format!("feed:{id:0100}{index:0100}").into()).collect();
-        self.send_request(LinkRequest::Subscribe { id, rooms }) && self.is_open()
+    fn is_open(&mut self) -> bool {
+        self.await_answer(LinkRequest::Echo, |response| (response == LinkResponse::Echo).then_some(()))
+            .is_some()
     }
+
+    /// Returns whether the node accepts a subscription to `list_rooms(id)`.
+    fn subscribe_rooms(&mut self, id: u64) -> bool {
+        let request = LinkRequest::Subscribe { id, rooms: list_rooms(id), caller_bytes: 0 };
+        let is_accepted = self.await_answer(request, |response| match response {
+            LinkResponse::Subscribed { .. } => Some(true),
+            LinkResponse::SubscriptionRefused { .. } => Some(false),
+            _ => None,
+        });
+        is_accepted.expect("the node has closed the link")
+    }
+}
+
+/// Returns 4,096 rooms that no other `group` has.
+fn list_rooms(group: u64) -> Vec<RoomAddress> {
+    (0..4_096).map(|index| format!("feed:{group:0100}{index:0100}").into()).collect()
 }
 
 fn start_small_node() -> LocalCluster {
     let memory_flag = format!("--memory-limit={MEMORY_LIMIT_KIB}KiB");
     let node_arguments = [&memory_flag, "--query-threads=2"].map(OsString::from).into();
     let config = ClusterConfig { timeout: TIMEOUT, node_arguments, ..ClusterConfig::new(BINARY, 1) };
-    LocalCluster::start(config).unwrap()
+    let cluster = LocalCluster::start(config).unwrap();
+    cluster.deploy(create_application(SOURCE).path()).unwrap();
+    cluster
+}
+
+fn is_within_memory_limit(cluster: &LocalCluster) -> bool {
+    read_peak_memory_kib(cluster.nodes()[0].pid().unwrap()) <= MEMORY_LIMIT_KIB
+}
+
+/// Opens a WebSocket of `subject`, and returns it with the frame that answers its join of `rooms`.
+fn try_join(cluster: &LocalCluster, url: &str, subject: &str, rooms: &[RoomAddress]) -> (Socket, Value) {
+    let mut socket = Socket::open(url, Some(&cluster.mint_token(subject, &[]).unwrap()));
+    socket.read_frame("welcome");
+    socket.send(json!({"join": {"id": 1, "rooms": rooms}}));
+    let frame = socket.read_any_frame();
+    (socket, frame)
 }
 
 /// A gateway repeats its subscriptions on its next link, so a node that closed this one would do so without end.
 #[test]
-fn a_link_stays_open_while_its_subscriptions_fit_the_memory() {
+fn subscriptions_past_the_budget_are_refused_on_an_open_link_until_others_end() {
     let cluster = start_small_node();
-    let mut link = Link::open(&cluster);
-    for id in 0..FITTING_REQUEST_COUNT {
-        assert!(link.subscribe_rooms(id), "the node closed the link at request {id}");
+    let (mut first, mut second) = (Link::open(&cluster), Link::open(&cluster));
+    assert!(
+        (0..EXCESS_REQUEST_COUNT / 10).all(|_| first.subscribe_rooms(0)),
+        "a repeated subscription counts"
+    );
+    let accepted_count = (0..EXCESS_REQUEST_COUNT).filter(|&id| first.subscribe_rooms(id)).count() as u64;
+    assert!(accepted_count >= 10 && is_within_memory_limit(&cluster), "{accepted_count} were accepted");
+    assert!(!second.subscribe_rooms(0));
+
+    first.send_request(&WireRequest::Plain(LinkRequest::Unsubscribe { rooms: list_rooms(0) }));
+    assert!(first.is_open() && second.subscribe_rooms(0) && !second.subscribe_rooms(1));
+    first.connection.get_sender().close();
+    wait_until("the closed link's subscriptions have ended", || second.subscribe_rooms(1));
+    assert!((2..accepted_count).all(|id| second.subscribe_rooms(id)));
+}
+
+#[test]
+fn a_caller_whose_rooms_fill_a_node_is_refused_and_others_still_join() {
+    let cluster = start_small_node();
+    let (_gateway, url) = start_restricted_gateway(&cluster);
+    let (mut earlier, _) = try_join(&cluster, &url, "bob", &["feed:a".into()]);
+    let mut sockets = Vec::new();
+    let refusal = (0..EXCESS_REQUEST_COUNT / 10).find_map(|group| {
+        let (socket, frame) = try_join(&cluster, &url, "ann", &list_rooms(group)[..2_048]);
+        sockets.push(socket);
+        frame.get("reply").cloned()
+    });
+    let error = &refusal.expect("every join was accepted")["error"];
+    assert!(
+        error["code"] == "overloaded" && error["message"].to_string().contains("node's memory"),
+        "{error}"
+    );
+
+    let (mut later, frame) = try_join(&cluster, &url, "eve", &["feed:b".into()]);
+    assert!(frame.get("joined").is_some(), "{frame}");
+    for (socket, key) in [(&mut earlier, "a"), (&mut later, "b"), (&mut sockets[0], &list_rooms(0)[0][5..])] {
+        create_caller(&cluster, "root", "admin").call("post", json!({"key": key}));
+        assert_eq!(socket.read_frame("events")["room"], format!("feed:{key}"));
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the subscriptions of a gateway credential exhaust a node's memory")]
-fn subscriptions_stay_within_the_memory_limit() {
+fn requests_that_arrive_faster_than_the_router_handles_them_stay_within_the_memory_limit() {
     let cluster = start_small_node();
-    let pid = cluster.nodes()[0].pid().unwrap();
-    let is_within_limit = || read_peak_memory_kib(pid) <= MEMORY_LIMIT_KIB;
     let mut link = Link::open(&cluster);
-    assert!(is_within_limit(), "the node exceeds its memory limit without subscriptions");
+    let (rooms, mut bytes) = (list_rooms(0), vec![link.version]);
+    for request in [
+        LinkRequest::Subscribe { id: 1, rooms: rooms.clone(), caller_bytes: 0 },
+        LinkRequest::Unsubscribe { rooms },
+    ] {
+        encode_link_message(&WireRequest::Plain(request), &mut bytes);
+    }
+    let sender = link.connection.get_sender();
+    for _ in 0..EXCESS_REQUEST_COUNT {
+        sender.send(bytes.clone()).unwrap();
+        sender.wait_until_drained();
+    }
+    assert!(link.is_open() && is_within_memory_limit(&cluster));
+}
+
+#[test]
+fn history_reads_that_wait_past_their_budget_are_discarded() {
+    let cluster = start_small_node();
+    let (mut link, after) = (Link::open(&cluster), Position::end_of(Seq(0)));
     for id in 0..EXCESS_REQUEST_COUNT {
-        if !link.subscribe_rooms(id) || !is_within_limit() {
-            break;
-        }
+        let request = LinkRequest::ReadHistory { id, rooms: list_rooms(id), after, max_bytes: 1 };
+        assert!(link.send_request(&WireRequest::Plain(request)) && link.is_open());
+    }
+    assert!(is_within_memory_limit(&cluster));
+    let request = LinkRequest::ReadHistory { id: u64::MAX, rooms: list_rooms(0), after, max_bytes: 1 };
+    let select = |response| (response == LinkResponse::AnswerDiscarded { id: u64::MAX }).then_some(());
+    assert!(link.await_answer(request, select).is_some());
+}
+
+#[test]
+fn a_listener_whose_access_is_not_watched_past_the_budget_gets_events_until_it_is_withdrawn() {
+    let cluster = start_small_node();
+    let mut link = Link::open(&cluster);
+    let start = LinkRequest::StartStream { after: None, is_movable: false };
+    let after = link.await_answer(start, |response| match response {
+        LinkResponse::StreamStarted { frontier } => Some(frontier),
+        _ => None,
+    });
+    let after = after.unwrap();
+    let claims = Payload::from_value(&json!({"token": cluster.mint_token("ann", &[]).unwrap(), "iat_ms": 0}));
+    let auth = Arc::new(Auth { subject: Some("ann".into()), claims: claims.unwrap(), ..Auth::ANONYMOUS });
+    let list_grants = |id: u64| (0..MAX_CHECKS_PER_REQUEST as u64).map(move |index| GrantId(id << 8 | index));
+    let check_access = |link: &mut Link, id| {
+        let create_check = |grant| AccessCheck {
+            grant,
+            auth: auth.clone(),
+            room: "guarded:0".into(),
+            search: None,
+            through: after.position,
+        };
+        let check = AccessRequest::Check { id, checks: list_grants(id).map(create_check).collect(), after };
+        let verdict = link.await_answer(LinkRequest::Access(check), |response| match response {
+            LinkResponse::Access(AccessResponse::Checked { mut verdicts, .. }) => verdicts.pop(),
+            _ => None,
+        });
+        verdict.expect("the node has closed the link")
+    };
+    let is_unwatched = |verdict| matches!(verdict, AccessVerdict::AllowedThrough(_));
+    let unwatched_id = (0..EXCESS_CHECK_REQUEST_COUNT).find(|&id| is_unwatched(check_access(&mut link, id)));
+    // Only 84 requests fit unless their watches are widened.
+    assert!(unwatched_id > Some(200), "the first request without watches is {unwatched_id:?}");
+
+    let release = AccessRequest::Release((0..2).flat_map(list_grants).collect());
+    link.send_request(&WireRequest::Plain(LinkRequest::Access(release)));
+    assert!(!is_unwatched(check_access(&mut link, 0)), "released watches still count");
+    assert!((1_000..1_000 + EXCESS_CHECK_REQUEST_COUNT).any(|id| is_unwatched(check_access(&mut link, id))));
+
+    let admin = create_caller(&cluster, "root", "admin");
+    let (mut socket, _) = try_join(&cluster, &cluster.urls()[0], "bob", &["guarded:0".into()]);
+    for _ in 0..3 {
+        admin.call("postGuarded", json!({"isBan": false}));
+        socket.read_frame("events");
+    }
+    admin.call("postGuarded", json!({"isBan": true}));
+    admin.call("postGuarded", json!({"isBan": false}));
+    socket.expect_error("left", "access_denied");
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: the identities of a gateway credential's links exhaust a node's memory"
+)]
+fn the_identities_of_all_links_stay_within_the_memory_limit() {
+    let cluster = start_small_node();
+    let auth = Arc::new(Auth { claims: Payload(vec![1; 1 << 20].into()), ..Auth::ANONYMOUS });
+    let create_call = |slot_index| WireRequest::Call {
+        slot_index,
+        new_auth: Some(auth.clone()),
+        id: 1,
+        name: "post".into(),
+        arguments: Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json },
+        mode: CallMode::Query { after: None },
+        refusal: None,
+    };
+    assert!(is_within_memory_limit(&cluster), "the node exceeds its memory limit without links");
+    let mut links = Vec::from_iter((0..6).map(|_| Link::open(&cluster)));
+    for link in &mut links {
+        (0..48).all(|index| link.send_request(&create_call(index)) && link.is_open());
     }
     assert!(
-        is_within_limit(),
-        "known issue: the subscriptions of a gateway credential exhaust a node's memory"
+        is_within_memory_limit(&cluster),
+        "known issue: the identities of a gateway credential's links exhaust a node's memory"
     );
 }
 

@@ -103,16 +103,23 @@ impl Socket {
         self.0.send(frame.to_string().into()).unwrap();
     }
 
+    /// Returns the next frame other than a heartbeat.
+    #[track_caller]
+    fn read_any_frame(&mut self) -> Value {
+        loop {
+            let frame: Value = serde_json::from_slice(&self.0.read().unwrap().into_data()).unwrap();
+            if frame.get("heartbeat").is_none() {
+                return frame;
+            }
+        }
+    }
+
     /// Returns the fields of the next frame other than a heartbeat, which must be of `expected_kind`.
     #[track_caller]
     fn read_frame(&mut self, expected_kind: &str) -> Value {
-        loop {
-            let mut frame: Value = serde_json::from_slice(&self.0.read().unwrap().into_data()).unwrap();
-            if frame.get("heartbeat").is_none() {
-                assert!(frame.get(expected_kind).is_some(), "expected {expected_kind}, got {frame}");
-                return frame[expected_kind].take();
-            }
-        }
+        let mut frame = self.read_any_frame();
+        assert!(frame.get(expected_kind).is_some(), "expected {expected_kind}, got {frame}");
+        frame[expected_kind].take()
     }
 
     #[track_caller]
