@@ -32,5 +32,9 @@ A shorter lead for the second run was rejected, since each further miss costs an
 **Tests.** In `curlew-replica`, `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_one_run_nearly_fills_its_interval` and `a_recurring_task_that_reads_the_time_coalesces_what_it_missed_between_its_runs`.
 In `curlew-state`, `a_delayed_task_skips_no_occurrence_until_four_later_ones_are_due`.
 
-**Open.** If every run takes over 80% of the interval, the quarter that each waits for its time leaves nothing to catch up with. The time must be chosen before the run and follow its end, so some margin is needed.
+**Measured** with a debug build at a load average of about 30 on 32 cores. With one run of 430 ms after six of 50 ms, every 500 ms, 39 of 39 occurrences ran, against 28 of 37 before and 39 of 39 with a382b02.
+The tester's own case of 100 and 350 ms in turn still lost four or more in 5 of 12 runs, at load averages of 30 to 100, and a382b02 none in 3. Its runs were up to a quarter slower than calibrated, and it fell behind steadily:
+the long one takes 1.25 times the longest of the last four, and the short one is too early, and so takes 2.5 times its own. Together they fill both intervals.
+
+**Open.** That case is not fixed. Likewise, if every run takes over 80% of the interval, the quarter that each waits for its time leaves nothing to catch up with. The time must be chosen before the run and follow its end, so some margin is needed.
 A smaller one repeats more runs of every slow call that reads the time. `a_recurring_task_that_reads_the_time_keeps_up_if_each_run_nearly_fills_its_interval` is expected to fail.
