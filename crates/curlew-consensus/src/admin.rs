@@ -1,5 +1,6 @@
 //! The operator's requests. The node that receives one drives it until it succeeds, fails or times out.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use curlew_types::NodeName;
@@ -8,7 +9,7 @@ use crate::api::{AdminError, Output};
 use crate::consensus::Consensus;
 use crate::founding::Views;
 use crate::membership::History;
-use crate::message::{Body, FoundingReason, MemberChange};
+use crate::message::{Body, FoundingReason, MemberChange, Message};
 
 const MAX_OPERATION_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(40);
@@ -34,6 +35,8 @@ enum Step {
     Recover {
         request: Option<RecoveryRequest>,
         survey_deadline: Duration,
+        /// The nodes that have answered since the operation began, even if their views have expired.
+        answered_names: BTreeSet<NodeName>,
     },
     Change(MemberChange),
 }
@@ -47,6 +50,15 @@ struct RecoveryRequest {
 }
 
 type Progress = Option<Result<(), AdminError>>;
+
+impl Message {
+    /// Returns when, by its own clock, the receiver sent the probe that this message answers. An operation counts only
+    /// the answers to probes since its start.
+    pub fn get_probe_time(&self) -> Option<Duration> {
+        let Body::Report(report) = &self.body else { return None };
+        Some(Duration::from_micros(report.probe_sent_at_us))
+    }
+}
 
 impl Consensus {
     /// Creates the cluster from the nodes in `--peers`, which must all answer and be empty.
@@ -70,7 +82,8 @@ impl Consensus {
     pub fn recover(&mut self, now: Duration, id: u64) {
         self.advance_time(now);
         let survey_deadline = self.run_time + RECOVERY_SURVEY_TIMEOUT;
-        self.start_operation(now, id, Step::Recover { request: None, survey_deadline });
+        let step = Step::Recover { request: None, survey_deadline, answered_names: BTreeSet::new() };
+        self.start_operation(now, id, step);
     }
 
     fn start_operation(&mut self, now: Duration, caller_id: u64, step: Step) {
@@ -104,8 +117,9 @@ impl Consensus {
                 }
                 _ if !self.is_identity_durable() => None,
                 Step::Initialize { is_started } => self.advance_initialization(&views, is_started),
-                Step::Recover { request, survey_deadline } => {
-                    self.advance_recovery(&views, *survey_deadline, request)
+                Step::Recover { request, survey_deadline, answered_names } => {
+                    answered_names.extend(views.keys().cloned());
+                    self.advance_recovery(&views, *survey_deadline, answered_names, request)
                 }
                 Step::Change(change) => self.advance_change(request_id, change),
             };
@@ -171,6 +185,7 @@ impl Consensus {
         &mut self,
         views: &Views,
         survey_deadline: Duration,
+        answered_names: &BTreeSet<NodeName>,
         request: &mut Option<RecoveryRequest>,
     ) -> Progress {
         let history = self.newest_membership.history;
@@ -185,6 +200,7 @@ impl Consensus {
         let silent_names = self.list_silent_names(views);
         let is_survey_complete = match request {
             // A member that has answered may hold the newest log, and may have founded the new history already.
+            _ if silent_names.iter().any(|name| answered_names.contains(name)) => false,
             Some(request) => silent_names.iter().all(|name| request.silent_names.contains(name)),
             None => silent_names.is_empty() || self.run_time >= survey_deadline,
         };
