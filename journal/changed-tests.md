@@ -101,8 +101,8 @@ The verdicts are model-labelled. The corrections in the last column are that rea
 | The oracle of consensus states | Versions from 4 must be refused, in place of from 2. | Versions 2 and 3 now exist, and 0 and every later one are still checked. |
 | `a_withdrawal_during_a_pending_check_…`, and the message `new fields of` | A helper, and a new wording | The steps and assertions are the same. |
 
-`session_under_rate_limit` stays looser on purpose: it requires 54 commits where it once required 72, for [this reason](bug-weakened-checks.md#k32).
-So does `check_rivalry` in the consensus tests. It now accepts a rivalry if the recovery lacks the other side's protected write, which is the new rule.
+`session_under_rate_limit` was left at 54 commits where it once required 72, and is [now exact](#three-checks-made-strict).
+`check_rivalry` in the consensus tests stays looser on purpose. It now accepts a rivalry if the recovery lacks the other side's protected write, which is the new rule.
 It reads that write from the node under test, so it would miss a node that protects a write without cause. Every other rivalry is checked as before.
 The tests of reservations and the total of 96 rows have their verdicts above.
 
@@ -123,3 +123,17 @@ A third model, which wrote none of these changes, read their diffs and ran no se
 | `a_node_accepts_no_more_links_than_it_has_memory_for`, moved by fb2047f | As strict | It has the same 32 links and the same assertion. |
 | Tests of reservations (c954e43) | As strict | They have the steps and exact values from before 4f01557 again, which supersedes their row above. A first conflict no longer reserves, on purpose. Two new tests assert that, and the earlier reservation of a procedure that has conflicted twice. |
 | `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies` (c954e43) | As strict | The helper has the same run times and end, and the test still demands ten occurrences. |
+
+## Three checks made strict
+
+A fourth model replaced the checks that the readings above left looser. No other reader has checked these replacements.
+
+| Check | Before | Now |
+|---|---|---|
+| Task lateness | Any slow result of 400 ms paused the check for all tasks. | Only the task whose result waits is exempt, until its own `ctx.now` plus 180 ms, and only if a stall or slowdown of the executor or the worker overlapped that run. Seed 38436 may take another course after any change, so `a_task_whose_runs_a_fault_prolongs_…` scripts its situation. It fails without the exemption. |
+| The loss after a move | Any fault of any member excused it, if the command took 2 s. | The simulator records whose answers the asked node's driver takes. A majority must not have answered, each for a fault that concerns it. Other faults stop only once a member has not answered, which is rarer than before. Its scenario found [a bug](bug-recovery-forgets-an-answer.md). |
+| `session_under_rate_limit` | 54 commits, and 72 with the shed calls, in 10 s | The run starts with the gateway's second. Commits and shed calls must be exactly 80. With a long queue all 80 commit, and with a short one at least 60. |
+
+In the last, the product is right. a382b02 counts a call that passes the rate limit and is then refused, and limits.md says so. A queue that admits six calls of a burst of eight
+therefore guarantees six commits a second. The bound of 72 tested the refund, which was removed before that release. The test's own slack was a second that it did not count,
+and it missed the calls that the gateway refuses behind a shed one.
