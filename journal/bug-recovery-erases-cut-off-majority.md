@@ -22,7 +22,7 @@ recovery from a node that was behind, and the recovered side would stop.
 stopped before the command, and yields. So does its last node if the founder has restarted since that majority ended. Only a stored wall-clock time of the command could tell.
 Expected to fail: `majority_that_was_cut_off_and_then_stopped_keeps_its_writes`.
 
-[A later fix](bug-protection-from-a-recovery-had-gaps.md) stores the protection, and narrows this limit. [Two cases](bug-cut-off-majority-yields-after-restarts.md) remain besides a stop of all nodes at once.
+[A later fix](bug-protection-from-a-recovery-had-gaps.md) stores the protection, and narrows this limit. [Another](bug-cut-off-majority-yields-after-restarts.md) leaves only a stop of all nodes at once, and keeps the old files then.
 
 **Cost.** Two more fields in a report (consensus messages have version 4). A running majority is also a rival if the writes that the recovery lacks preceded the command.
 

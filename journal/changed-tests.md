@@ -103,7 +103,7 @@ The verdicts are model-labelled. The corrections in the last column are that rea
 
 `session_under_rate_limit` was left at 54 commits where it once required 72, and is [now exact](#three-checks-made-strict).
 `check_rivalry` in the consensus tests stays looser on purpose. It now accepts a rivalry if the recovery lacks the other side's protected write, which is the new rule.
-It reads that write from the node under test, so it would miss a node that protects a write without cause. Every other rivalry is checked as before.
+That write counts only if the harness has proposed one up to it that the recovery lacks. The check would still miss a protection whose timing is wrong. Every other rivalry is checked as before.
 The tests of reservations and the total of 96 rows have their verdicts above.
 
 ### A check that was wrong

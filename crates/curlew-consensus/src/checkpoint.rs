@@ -9,12 +9,12 @@
 //! A log that does not reach its checkpoint is damage, unless the record of step 1 is present.
 //!
 //! A node whose data a forced recovery has superseded installs a checkpoint of the new history in its place,
-//! before it joins. So it keeps its own data until it holds all that the recovery kept.
+//! before it joins. So it keeps its own data until it holds all that the recovery kept, and then sets it aside.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::LogIndex;
+use curlew_types::{Epoch, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::api::{CheckpointRefused, Output, WriteId};
@@ -125,6 +125,13 @@ impl Consensus {
         } else {
             Ok(())
         }
+    }
+
+    /// Returns the epoch and index at which this node's data ends, if the next install replaces it with another
+    /// history's. The caller must first keep the files, which may be the only copy of acknowledged writes.
+    pub fn find_superseded_end(&self) -> Option<(Epoch, LogIndex)> {
+        let epoch = Epoch(self.get_log_end_membership().history.epoch);
+        self.catch_up.replacement.map(|_| (epoch, LogIndex(self.get_log().get_last_index())))
     }
 
     /// Call this before replacing the applied state. After `Ok`, no entry is committed until

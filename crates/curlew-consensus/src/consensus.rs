@@ -8,6 +8,7 @@ use curlew_types::{LogIndex, NodeName};
 use raft::Raft;
 use rand_chacha::ChaCha8Rng;
 
+use crate::activity::Activity;
 use crate::admin::Operation;
 use crate::api::{Config, Output};
 use crate::checkpoint::CatchUp;
@@ -50,8 +51,6 @@ pub struct Consensus {
     pub(crate) newest_membership: Arc<Membership>,
     /// When this boot learned of `newest_membership`, which had committed by then.
     pub(crate) membership_learned_at: Duration,
-    /// The same for its history.
-    pub(crate) history_learned_at: Duration,
     pub(crate) leadership: Option<Leadership>,
     pub(crate) writable_generation: u64,
     pub(crate) leader_commit_index: u64,
@@ -61,6 +60,7 @@ pub struct Consensus {
     /// A rival history answers, and this node's side is no majority. It takes no part in its own history.
     pub(crate) is_outnumbered: bool,
 
+    pub(crate) activity: Activity,
     pub(crate) applier: ApplierProgress,
     pub(crate) catch_up: CatchUp,
     pub(crate) election: Election,
@@ -223,13 +223,13 @@ impl Consensus {
             membership: Arc::default(),
             newest_membership: Arc::default(),
             membership_learned_at: Duration::ZERO,
-            history_learned_at: now,
             leadership: None,
             writable_generation: 0,
             leader_commit_index: 0,
             majority_proof_at: None,
             is_shutting_down: false,
             is_outnumbered: false,
+            activity: Activity::default(),
             applier: ApplierProgress::default(),
             catch_up: CatchUp::default(),
             election: Election::default(),
@@ -294,6 +294,7 @@ impl Consensus {
     fn run_maintenance(&mut self) {
         self.publish_peers();
         self.update_fitness();
+        self.track_activity();
         if self.is_identity_durable() {
             self.maintain_rivalry();
             self.maintain_identity();

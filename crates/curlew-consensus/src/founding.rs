@@ -215,6 +215,7 @@ impl Consensus {
         let (id, index) = (self.rejoin.next_id, self.get_log().get_last_index() + 1);
         self.assign_founder(&mut membership, LogPosition { term, index }, views);
         self.founding = Founding::default();
+        self.activity.founded_at.advance_time(membership.history, Some(self.get_now_us() as i64));
         self.raft.mut_store().put(index, WireEntry { term, is_membership: true, data: membership.encode() });
         self.writes.mark_unwritten(index);
         let membership = Arc::new(membership);

@@ -8,6 +8,7 @@
 //! heartbeats, flow control, read barriers, the order of writes and messages, and membership.
 //! `docs/recovery.md` states the fault model.
 
+mod activity;
 mod admin;
 mod api;
 mod boot;

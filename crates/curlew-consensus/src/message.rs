@@ -14,7 +14,7 @@ use crate::log::{Fingerprint, build_entry};
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 5;
+pub const MESSAGE_VERSION: u32 = 6;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -270,12 +270,14 @@ pub(crate) struct Report {
     pub replacement: Option<Replacement>,
     /// See [`crate::rejoin::Rejoin::resumption_term`].
     pub resumption_term: u64,
-    /// See [`crate::rejoin::Rejoin::running_since_term`].
-    pub running_since_term: u64,
     /// See [`crate::rejoin::Rejoin::protected_write`].
     pub protected_write: Option<Fork>,
-    /// How long the sender has known the history of `membership_key`, which is at least that old.
-    pub history_age: Duration,
+    /// The age of the history of `membership_key`, if the sender knows it.
+    pub history_age_us: Option<u64>,
+    /// The sender's log shows that this history has taken no write since its recovery.
+    pub is_recovery_unused: bool,
+    /// The age of [`crate::activity::Activity::active_at`] in the history of `log_end`, if the sender knows it.
+    pub activity_age_us: Option<u64>,
     /// Identifies the newest committed configuration that the sender knows of.
     pub membership_key: (History, LogPosition),
     /// That configuration, unless the prober has it.

@@ -197,24 +197,26 @@ impl Consensus {
     }
 
     fn build_report(&self) -> Report {
+        let (log_history, now_us) = (self.get_log_end_membership().history, self.get_now_us());
         Report {
             to_boot_id: self.boot_id,
-            probe_sent_at_us: self.get_now_us(),
+            probe_sent_at_us: now_us,
             condition: self.condition,
             knows_boot: true,
             is_leader: self.leadership.is_some(),
             has_read_error: self.rejoin.has_read_error,
             is_forked: self.rejoin.is_forked,
             term: self.raft.term,
-            log_end: (self.get_log_end_membership().history, self.get_log().get_last()),
+            log_end: (log_history, self.get_log().get_last()),
             commit_index: self.get_commit_index(),
             last_significant: self.get_log().find_last_entry(self.get_commit_index(), |_| true),
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
             resumption_term: self.rejoin.resumption_term,
-            running_since_term: self.rejoin.running_since_term,
             protected_write: self.rejoin.protected_write,
-            history_age: self.now.saturating_sub(self.history_learned_at),
+            history_age_us: self.activity.founded_at.get_age_us(self.newest_membership.history, now_us),
+            is_recovery_unused: self.is_recovery_unused(),
+            activity_age_us: self.activity.active_at.get_age_us(log_history, now_us),
             membership_key: self.newest_membership.get_key(),
             membership: None,
             is_creating_cluster: self.is_creating_cluster(),
@@ -250,9 +252,10 @@ impl Consensus {
         if report.condition != Condition::Empty {
             if let Some(membership) = &report.membership {
                 self.forget_abandoned_history();
-                self.protect_writes_from(membership, report.history_age);
+                self.protect_writes_from(membership, &report);
                 self.learn_membership(membership);
             }
+            self.learn_activity(&report);
             let (history, position) = report.membership_key;
             // A removed voter may be the only node left that knows that its removal committed.
             if self.leadership.is_none() && history == self.get_log_end_membership().history {
@@ -261,7 +264,6 @@ impl Consensus {
         }
         if report.condition.has_valid_id() && report.log_end.0 == self.get_log_end_membership().history {
             self.rejoin.resumption_term = self.rejoin.resumption_term.max(report.resumption_term);
-            self.rejoin.running_since_term = self.rejoin.running_since_term.min(report.running_since_term);
             if let Some(write) = report.protected_write {
                 self.protect_write(write);
             }
@@ -333,9 +335,6 @@ impl Consensus {
     }
 
     pub(crate) fn set_newest_membership(&mut self, membership: &Arc<Membership>) {
-        if membership.history != self.newest_membership.history {
-            self.history_learned_at = self.now;
-        }
         self.newest_membership = Arc::clone(membership);
         self.membership_learned_at = self.now;
         self.peers.sync_records.retain(|id, _| membership.contains_id(*id));

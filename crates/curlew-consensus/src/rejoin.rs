@@ -59,12 +59,12 @@ pub(crate) struct Rejoin {
     /// The highest term before this history last resumed without a leader while a present or former member was
     /// silent, or 0. That node may hold a forced recovery from during the outage.
     pub resumption_term: u64,
-    /// The earliest term whose leader this boot has known, or any node of its history that it has heard from, or
-    /// `u64::MAX`. It survives restarts as long as one of those nodes keeps running.
-    pub running_since_term: u64,
     /// A write that a forced recovery lacks although its history's majority outlived the command. It is stored, and
     /// no history without it replaces this node's data.
     pub protected_write: Option<Fork>,
+    /// The condition in which a forced recovery found this node, if nothing else is wrong with its id. The node
+    /// returns to it if it turns back to its own history.
+    superseded_condition: Option<Condition>,
     /// The term of the first leader that this boot has known, or 0 if its history started during this boot.
     first_leader_term: Option<u64>,
     /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
@@ -86,8 +86,8 @@ impl Rejoin {
             boot_last_index: 0,
             fence_index: 0,
             resumption_term: 0,
-            running_since_term: u64::MAX,
             protected_write: None,
+            superseded_condition: None,
             first_leader_term: None,
             unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
@@ -120,11 +120,11 @@ impl Consensus {
         own_history.or(self.identity.map(|identity| identity.history)).map(|history| history.cluster_id)
     }
 
-    /// Gives up the stored id for good. The log stays, in case a forced recovery needs it.
+    /// Gives up the stored id. The log stays, in case a forced recovery needs it.
     pub(crate) fn distrust(&mut self, condition: Condition, reason: String) {
         tracing::warn!("this node must rejoin under a new id: {reason}");
         self.condition = condition;
-        self.rejoin.distrust_reason = reason;
+        (self.rejoin.distrust_reason, self.rejoin.superseded_condition) = (reason, None);
         self.majority_proof_at = None;
         self.catch_up.needed_index = None;
         self.writes.drop_messages_before(u64::MAX);
@@ -134,7 +134,8 @@ impl Consensus {
 
     pub(crate) fn check_remembered_sync_count(&mut self, peer: &NodeName, id: RaftId, sync_count: u64) {
         let found_count = self.writes.boot_sync_count;
-        let is_intact = self.condition.has_valid_id() || self.condition == Condition::Copied;
+        let condition = self.rejoin.superseded_condition.unwrap_or(self.condition);
+        let is_intact = condition.has_valid_id() || condition == Condition::Copied;
         if is_intact && id == self.raft.id && sync_count > found_count {
             let reason =
                 format!("its disk is old: it records {found_count} syncs, but {peer} remembers {sync_count}");
@@ -158,7 +159,6 @@ impl Consensus {
     pub(crate) fn maintain_identity(&mut self) {
         if self.raft.leader_id != raft::INVALID_ID {
             self.rejoin.first_leader_term.get_or_insert(self.raft.term);
-            self.rejoin.running_since_term = self.rejoin.running_since_term.min(self.raft.term);
         }
         let newest = Arc::clone(&self.newest_membership);
         if let Some(identity) = self.identity
@@ -169,8 +169,11 @@ impl Consensus {
             let is_same_history = newest.history == identity.history;
             let cause =
                 if is_same_history { "its id is no longer a member" } else { "a forced recovery took place" };
+            let condition = self.condition;
             self.distrust(Condition::Damaged, cause.to_owned());
+            self.rejoin.superseded_condition = (!is_same_history).then_some(condition);
         }
+        self.reclaim_id();
         match self.condition {
             Condition::Trusted => {
                 if self.raft.leader_id != raft::INVALID_ID && self.raft.commit_to_current_term() {
@@ -179,6 +182,21 @@ impl Consensus {
             }
             Condition::Quarantined | Condition::CatchingUp => self.maintain_quarantine(),
             Condition::Empty | Condition::Damaged | Condition::Copied => self.join(&newest),
+        }
+    }
+
+    /// Takes back an id that was given up for a recovery which this node no longer follows. Its side may have no
+    /// quorum that could admit a new one. The node has been silent and its log is unchanged, as after a pause.
+    fn reclaim_id(&mut self) {
+        if self.identity.is_some_and(|identity| self.newest_membership.contains_id(identity.id))
+            && !self.catch_up.is_installing
+            && let Some(condition) = self.rejoin.superseded_condition.take()
+        {
+            tracing::info!("this node keeps its id: it no longer follows the forced recovery");
+            (self.condition, self.catch_up.replacement) = (condition, None);
+            self.rejoin.waiting_since = self.run_time;
+            self.writes.is_state_changed = true;
+            self.probe_now();
         }
     }
 
@@ -349,7 +367,7 @@ impl Consensus {
         self.condition = Condition::Trusted;
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
         (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
-        self.rejoin.running_since_term = u64::MAX;
+        self.rejoin.superseded_condition = None;
         self.rejoin.protected_write.take_if(|write| !membership.keeps_write(Some(*write)));
         let member = &membership.members[&self.config.name];
         if member.is_awaited || member.voter_id == Some(id) {

@@ -14,10 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::NodeName;
-use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::consensus::Consensus;
-use crate::membership::{Fork, History, Membership};
+use crate::membership::{Fork, History, LogPosition, Membership};
+use crate::message::Report;
 use crate::peers::View;
 
 impl Membership {
@@ -68,19 +68,18 @@ impl Consensus {
         other.members.get(&self.config.name).is_some_and(|member| member.is_awaited)
     }
 
-    /// Protects this node's last write if `other`, which is at least `age` old, was recovered without it while this
-    /// history still had a majority. The operator accepted the loss of stopped nodes, which these were not.
-    pub(crate) fn protect_writes_from(&mut self, other: &Membership, age: Duration) {
+    pub(crate) fn find_last_write(&self) -> LogPosition {
+        self.get_log().find_last_entry(0, |entry| !entry.is_membership)
+    }
+
+    /// Protects this node's last write if `other`, the configuration in `report`, was recovered without it while
+    /// this history was in use. The operator accepted the loss of stopped nodes, which these were not.
+    pub(crate) fn protect_writes_from(&mut self, other: &Membership, report: &Report) {
         let own = &self.membership;
-        let max_proof_age = age.max(Duration::from_millis(MAJORITY_TIMEOUT_MS));
         // A recovery awaits the nodes that answered it, and starts at once if all do, while their proofs still last.
-        if other.supersedes(own)
-            && !self.is_awaited_by(other)
-            && self.majority_proof_at.is_some_and(|at| self.now < at + max_proof_age)
-        {
-            let last_write = self.get_log().find_last_entry(0, |entry| !entry.is_membership);
-            // A write from before all nodes stopped may have preceded the command too.
-            if last_write.term >= self.rejoin.running_since_term && !other.extends(own.history, last_write) {
+        if other.supersedes(own) && !self.is_awaited_by(other) && self.may_have_outlived(other, report) {
+            let last_write = self.find_last_write();
+            if !other.extends(own.history, last_write) {
                 self.protect_write(Fork { history: own.history, last: last_write });
             }
         }
@@ -231,7 +230,7 @@ impl Consensus {
             return false;
         };
         let max_data_index = if own.is_forming() { last_fork.last.index } else { u64::MAX };
-        let data_index = log.find_last_entry(0, |entry| !entry.is_membership).index.min(max_data_index);
+        let data_index = self.find_last_write().index.min(max_data_index);
         own.forks.iter().filter(|fork| fork.last.index >= data_index).any(|fork| {
             let compacted_position =
                 if log.get_base().index < fork.last.index { log.get_base() } else { fork.last };

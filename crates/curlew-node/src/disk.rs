@@ -153,6 +153,19 @@ impl Disk for FileDisk {
         fs::rename(self.path.join(old_name), self.path.join(new_name))
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let (path, new_path) = (self.path.join(name), self.path.join(new_name));
+        match fs::hard_link(&path, &new_path) {
+            // Linux reports a file system without hard links as `EPERM`.
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported) =>
+            {
+                fs::copy(&path, &new_path).and_then(|_| File::open(&new_path)?.sync_all())
+            }
+            result => result,
+        }
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
     }

@@ -56,7 +56,7 @@ impl Directory {
         self.remove_entry(&name.to_temporary_name())
     }
 
-    fn remove_entry(&self, name: &str) -> Result<()> {
+    pub fn remove_entry(&self, name: &str) -> Result<()> {
         match self.0.remove_file(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(StorageError::from_io(name, error)),
             _ => Ok(()),

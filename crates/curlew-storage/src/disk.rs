@@ -15,7 +15,7 @@ pub struct FileIdentity {
 
 /// A flat directory of files.
 ///
-/// A crash may undo any subset of the creations, renames and removals since the last
+/// A crash may undo any subset of the creations, links, renames and removals since the last
 /// [`Disk::sync_directory`]. A full disk is reported as [`io::ErrorKind::StorageFull`], and a file that
 /// the device fails to open or read as [`io::ErrorKind::InvalidData`].
 pub trait Disk: Send + Sync {
@@ -25,11 +25,13 @@ pub trait Disk: Send + Sync {
     fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
     /// Renames a file atomically, replacing any file called `new_name`.
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Makes a file's contents available as `new_name` too, which must not exist. Later writes may reach both names.
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()>;
     /// Removes a file.
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Returns the names of all directory entries, in any order.
     fn list_files(&self) -> io::Result<Vec<String>>;
-    /// Makes all earlier creations, renames and removals durable.
+    /// Makes all earlier creations, links, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
     /// Advises that a file is unlikely to be read again, so that its pages in the cache can be reused.
     fn evict_from_cache(&self, _name: &str) {}

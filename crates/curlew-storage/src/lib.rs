@@ -10,6 +10,7 @@ mod error;
 mod file_name;
 #[cfg(feature = "memory-disk")]
 mod memory_disk;
+mod superseded;
 mod transfer;
 mod wal;
 

@@ -319,6 +319,17 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.begin_operation()?;
+        let inode = state.get_inode(name)?;
+        if state.files.contains_key(new_name) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        state.change_directory(None, Some((new_name, inode)));
+        Ok(())
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let mut state = self.0.lock();
         state.begin_operation()?;

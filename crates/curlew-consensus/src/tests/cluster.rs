@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::{Checkpoint, Node, Process, State, WAL_CONFIG};
 use crate::founding::DISCOVERY_DURATION;
-use crate::membership::LogPosition;
+use crate::membership::{Fork, LogPosition};
 use crate::message::{Body, Condition, GroupMessage};
 use crate::{AdminError, Consensus, Message, Output, Status};
 
@@ -75,6 +75,8 @@ pub struct Cluster {
 
     /// The state hash after each committed entry, by `get_history_key` and index.
     pub hashes: BTreeMap<(u64, LogIndex), u64>,
+    /// The history and position of each accepted proposal.
+    pub proposals: Vec<Fork>,
     /// Entries may be lost, so only nodes of the same epoch must agree, and barriers are not checked.
     pub accepts_data_loss: bool,
     /// A rolled-back node took part without a leader's confirmation, and a leader then contradicted what that node
@@ -120,6 +122,7 @@ impl Cluster {
             held_messages: Vec::new(),
             link_busy_until: BTreeMap::new(),
             hashes: BTreeMap::new(),
+            proposals: Vec::new(),
             accepts_data_loss: false,
             is_outside_fault_model: false,
             forgotten_promises: Vec::new(),
@@ -266,10 +269,14 @@ impl Cluster {
     /// Proposes unique data at a node, if it is writable.
     pub fn propose(&mut self, index: usize) -> Option<LogIndex> {
         let data = Bytes::from(self.draw_id().to_le_bytes().repeat(8));
-        self.call(index, |consensus, now| {
+        let proposal = self.call(index, |consensus, now| {
             let writable = consensus.get_status().writable?;
-            consensus.propose(now, writable.term, writable.generation, data).ok()
-        })?
+            let index = consensus.propose(now, writable.term, writable.generation, data).ok()?;
+            let last = LogPosition { term: writable.term.0, index: index.0 };
+            Some(Fork { history: consensus.membership.history, last })
+        })??;
+        self.proposals.push(proposal);
+        Some(LogIndex(proposal.last.index))
     }
 
     /// Commits `entry_count` entries, one after the other.

@@ -370,7 +370,7 @@ fn leader_whose_first_write_after_an_outage_did_not_commit_rejoins() {
 
 /// Cuts off a follower and recovers it alone, with `entry_count` further entries. Returns it first. The others
 /// keep running, and then commit five entries.
-fn recover_beside_running_majority<const N: usize>(entry_count: usize) -> (Cluster, [usize; N]) {
+pub(super) fn recover_beside_running_majority<const N: usize>(entry_count: usize) -> (Cluster, [usize; N]) {
     let (mut cluster, mut nodes) = start_cluster::<N>();
     nodes.rotate_right(1);
     split_by_recovery(&mut cluster, &nodes, entry_count);
@@ -389,7 +389,7 @@ fn split_by_recovery(cluster: &mut Cluster, nodes: &[usize], entry_count: usize)
 }
 
 /// Heals the network, and checks that `founder` stops as a rival, and that no node replaces its data.
-fn check_both_sides_keep_data(cluster: &mut Cluster, founder: usize) {
+pub(super) fn check_both_sides_keep_data(cluster: &mut Cluster, founder: usize) {
     cluster.heal();
     cluster.run_for(seconds(10));
     assert_eq!(cluster.get_count("state replaced"), 0);
@@ -422,7 +422,7 @@ fn cut_off_majority_keeps_its_writes_through_a_rolling_restart() {
 }
 
 /// Returns the founder, the last running node of the cut-off majority, which has met it, and the stopped node.
-fn meet_recovery_without_leader(entry_count: usize) -> (Cluster, [usize; 3]) {
+pub(super) fn meet_recovery_without_leader(entry_count: usize) -> (Cluster, [usize; 3]) {
     let (mut cluster, nodes @ [_, _, stopped]) = recover_beside_running_majority(entry_count);
     cluster.kill(stopped);
     cluster.run_for(seconds(2));
@@ -603,121 +603,4 @@ fn majority_that_resumed_keeps_its_writes_against_a_recovery_on_a_removed_node()
     [a, b, removed].into_iter().for_each(|index| cluster.restart(index));
     cluster.run_for(seconds(10));
     assert!([a, b].into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
-}
-
-/// The sides meet when only the leader of the cut-off majority runs. Returns whether it keeps its epoch.
-fn is_epoch_kept_after_majority_ends(restarts_founder: bool) -> bool {
-    let (mut cluster, [founder, leader, follower]) = recover_beside_running_majority(5);
-    let epoch = cluster.get_epoch(leader);
-    cluster.kill(follower);
-    cluster.run_for(seconds(5));
-    if restarts_founder {
-        cluster.restart(founder);
-        cluster.wait_until("the founder is ready", |cluster| cluster.is_ready(founder));
-    }
-    cluster.heal();
-    cluster.run_for(seconds(10));
-    cluster.get_epoch(leader) == epoch
-}
-
-#[test]
-#[should_panic(expected = "known issue: a restart resets the age of a recovery")]
-fn last_node_of_a_cut_off_majority_keeps_its_writes_after_the_founder_restarts() {
-    assert!(is_epoch_kept_after_majority_ends(false));
-    assert!(is_epoch_kept_after_majority_ends(true), "known issue: a restart resets the age of a recovery");
-}
-
-/// The sides meet when only a restarted follower of the cut-off majority runs. Returns whether it keeps its epoch.
-fn is_epoch_kept_through_rolling_restart(waits_until_ready: bool) -> bool {
-    let (mut cluster, [_, leader, follower]) = recover_beside_running_majority(5);
-    let epoch = cluster.get_epoch(follower);
-    cluster.kill(follower);
-    cluster.run_for(seconds(2));
-    cluster.restart(follower);
-    cluster.run_for(seconds(1));
-    assert!(!cluster.is_ready(follower));
-    if waits_until_ready {
-        cluster.wait_until("the follower is ready", |cluster| cluster.is_ready(follower));
-    }
-    cluster.kill(leader);
-    cluster.heal();
-    cluster.run_for(seconds(4));
-    cluster.restart(leader);
-    cluster.run_for(seconds(10));
-    cluster.get_epoch(follower) == epoch
-}
-
-#[test]
-#[should_panic(expected = "known issue: a node in quarantine protects no write")]
-fn cut_off_majority_keeps_its_writes_through_overlapping_restarts() {
-    assert!(is_epoch_kept_through_rolling_restart(true));
-    assert!(
-        is_epoch_kept_through_rolling_restart(false),
-        "known issue: a node in quarantine protects no write"
-    );
-}
-
-/// Three of five nodes have no majority during a recovery, and regain it without a write before the sides meet.
-/// Returns whether all nodes then serve the recovered epoch.
-fn is_recovery_kept_after_majority_returns(stops_all: bool) -> bool {
-    let (mut cluster, nodes @ [a, b, c, founder, other]) = start_cluster();
-    cluster.isolate(&[founder, other]);
-    cluster.commit(1);
-    let stopped_indexes = if stops_all { vec![a, b, c] } else { vec![a, b] };
-    stopped_indexes.iter().for_each(|&index| cluster.kill(index));
-    cluster.run_for(seconds(3));
-    recover_on(&mut cluster, founder);
-    cluster.commit(5);
-    let epoch = cluster.get_epoch(founder);
-    stopped_indexes.iter().for_each(|&index| cluster.restart(index));
-    cluster.wait_until("the majority is ready", |cluster| {
-        [a, b, c].iter().all(|&index| cluster.is_ready(index))
-    });
-    cluster.heal();
-    cluster.run_for(seconds(10));
-    nodes.into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a regained majority counts as one that outlived the recovery")]
-fn majority_that_returns_without_a_write_joins_the_recovery() {
-    assert!(is_recovery_kept_after_majority_returns(true));
-    assert!(
-        is_recovery_kept_after_majority_returns(false),
-        "known issue: a regained majority counts as one that outlived the recovery"
-    );
-}
-
-/// Starts the stopped node of a protected majority, which at first hears only one of the two sides. Returns whether
-/// the cluster converges without an operator. In either case it ends with the majority's writes.
-fn is_converged_after_late_start(hears_founder_first: bool) -> bool {
-    let (mut cluster, [founder, survivor, stopped]) = meet_recovery_without_leader(0);
-    let process = cluster.get_process(survivor);
-    let (history, last_write) =
-        (process.consensus.membership.history, process.consensus.get_log().get_last());
-    cluster.blocked_links.insert((if hears_founder_first { survivor } else { founder }, stopped));
-    cluster.restart(stopped);
-    cluster.run_for(milliseconds(30));
-    cluster.heal();
-    let is_converged = cluster.run_until(seconds(30), Cluster::is_converged);
-    if !is_converged {
-        wipe(&mut cluster, founder);
-        cluster.run_for(seconds(2));
-        recover_on(&mut cluster, survivor);
-        cluster.wait_until_converged();
-    }
-    assert!(cluster.get_status(cluster.get_leader()).membership.extends(history, last_write));
-    is_converged
-}
-
-#[test]
-#[should_panic(
-    expected = "known issue: a starting node gives up its id before it hears of the protected write"
-)]
-fn protected_majority_resumes_when_its_stopped_node_hears_the_recovery_first() {
-    assert!(is_converged_after_late_start(false));
-    assert!(
-        is_converged_after_late_start(true),
-        "known issue: a starting node gives up its id before it hears of the protected write"
-    );
 }

@@ -1,5 +1,6 @@
 //! Tests that run whole clusters of [`crate::Consensus`] on simulated disks and a simulated network.
 
+mod activity;
 mod administration;
 mod cluster;
 mod decoding;

@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 
 use super::cluster::{Cluster, get_name, milliseconds, parse_name, seconds};
 use super::node::{Checkpoint, Image};
+use crate::membership::Fork;
 use crate::{AdminError, Consensus};
 
 const DEFAULT_SEED_COUNT: u64 = 60;
@@ -151,13 +152,21 @@ fn heal_transient_faults(cluster: &mut Cluster) {
 }
 
 /// Checks that two nodes need an operator: their histories differ, and neither was recovered from a log that held
-/// the other's committed configuration and its protected write.
+/// the other's committed configuration and its protected write. That write counts only if the harness has proposed one
+/// up to it that the recovery lacks.
 fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
     let [first, second] = indexes.map(|index| cluster.get_status(index).membership);
     assert_ne!(first.history, second.history, "{indexes:?} are rivals in one history");
     for (recovered, other, other_index) in [(&first, &second, indexes[1]), (&second, &first, indexes[0])] {
         let protected_write = cluster.get_process(other_index).consensus.rejoin.protected_write;
-        let protected_write = protected_write.filter(|write| write.history == other.history);
+        let protected_write = protected_write.filter(|write| {
+            let is_missing = |proposal: &Fork| {
+                proposal.history == other.history
+                    && proposal.last <= write.last
+                    && !recovered.keeps_write(Some(*proposal))
+            };
+            write.history == other.history && cluster.proposals.iter().any(is_missing)
+        });
         let position = protected_write.map_or(other.position, |write| write.last.max(other.position));
         for fork in recovered.forks.iter().filter(|fork| fork.history == other.history) {
             let is_kept = position.index <= fork.last.index && position.term <= fork.last.term;

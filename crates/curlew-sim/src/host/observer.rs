@@ -154,7 +154,7 @@ impl World {
             Output::Checkpointer(CheckpointerInput::Write(..)) => {
                 self.fire_crash_trigger(host, Fault::CrashInCheckpoint)
             }
-            Output::Checkpointer(CheckpointerInput::Install(_)) => {
+            Output::Checkpointer(CheckpointerInput::Install(..)) => {
                 self.fire_crash_trigger(host, Fault::CrashInInstall)
             }
             _ => {}

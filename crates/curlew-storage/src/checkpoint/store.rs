@@ -14,6 +14,7 @@ use crate::disk::Disk;
 use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
+use crate::superseded::link_superseded_files;
 
 const FILE_LOCK_COUNT: usize = 16;
 
@@ -176,6 +177,13 @@ impl CheckpointStore {
             }
         }
         result
+    }
+
+    /// Durably keeps the log and the current checkpoint under other names, which no later change removes, and returns
+    /// their common prefix. `label` identifies the data: files that were kept under it earlier are replaced.
+    pub fn keep_superseded_files(&self, label: &str) -> Result<String> {
+        let _guard = self.manifest_lock.lock();
+        link_superseded_files(&self.files.directory, self.get_current().as_ref(), label)
     }
 
     pub(super) fn create_pins(&self) -> FilePins {

@@ -29,6 +29,10 @@ impl Disk for RecordingDisk {
         self.disk.rename_file(old_name, new_name)
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.disk.link_file(name, new_name)
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.disk.remove_file(name)
     }

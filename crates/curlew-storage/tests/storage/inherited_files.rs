@@ -4,13 +4,18 @@ use curlew_storage::{CheckpointStore, Disk, MemoryDisk, WalRecovery};
 
 use crate::fixture::{Trees, create_random, create_store, get_range_file_name, open_store, open_wal};
 
-/// Copies the files of `source` whose names `is_copied` accepts. Like `cp`, it syncs nothing.
-fn copy_without_sync(source: &MemoryDisk, seed: u64, is_copied: impl Fn(&str) -> bool) -> MemoryDisk {
+/// Copies the files of `source` for which `map_name` returns a new name. Like `cp`, it syncs nothing.
+pub fn copy_without_sync(
+    source: &MemoryDisk,
+    seed: u64,
+    map_name: impl Fn(&str) -> Option<&str>,
+) -> MemoryDisk {
     let target = MemoryDisk::new(seed);
-    for (name, size_bytes) in source.get_file_sizes().into_iter().filter(|(name, _)| is_copied(name)) {
+    for (name, size_bytes) in source.get_file_sizes() {
+        let Some(new_name) = map_name(&name) else { continue };
         let mut contents = vec![0; size_bytes as usize];
         source.open_file(&name).unwrap().read_at(0, &mut contents).unwrap();
-        target.create_file(&name).unwrap().write_at(0, &contents).unwrap();
+        target.create_file(new_name).unwrap().write_at(0, &contents).unwrap();
     }
     target
 }
@@ -20,7 +25,7 @@ fn a_copied_checkpoint_survives_a_power_loss_once_it_is_recovered() {
     let trees = Trees::generate(&mut create_random(1), 200);
     let (source, _store) = create_store(1, &trees);
     for seed in 0..10 {
-        let disk = copy_without_sync(&source, seed, |_| true);
+        let disk = copy_without_sync(&source, seed, |name| Some(name));
         open_store(&disk);
         disk.crash();
         trees.check_checkpoint(&open_store(&disk).get_current().unwrap());
@@ -32,7 +37,7 @@ fn copied_range_files_survive_a_power_loss_once_a_manifest_reuses_them() {
     let trees = Trees::generate(&mut create_random(1), 200);
     let (source, store) = create_store(1, &trees);
     for seed in 0..10 {
-        let disk = copy_without_sync(&source, seed, |name| name != "checkpoint-manifest");
+        let disk = copy_without_sync(&source, seed, |name| (name != "checkpoint-manifest").then_some(name));
         open_store(&disk).commit_manifest(store.get_current().unwrap().get_manifest().clone()).unwrap();
         disk.crash();
         trees.check_checkpoint(&open_store(&disk).get_current().unwrap());

@@ -5,6 +5,7 @@ mod checkpoint;
 mod fixture;
 mod inherited_files;
 mod load_limit;
+mod superseded;
 mod transfer;
 mod wal_crash;
 mod wal_damage;

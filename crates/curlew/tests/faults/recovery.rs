@@ -107,3 +107,48 @@ fn a_lost_majority_needs_recover_and_old_cursors_get_a_gap_notice() {
         Ok(())
     });
 }
+
+#[test]
+fn writes_that_a_recovery_lacks_stay_readable_in_the_files_of_a_node_that_has_rejoined() {
+    Setup::default().run_idle(async |cluster| {
+        let (founder, others) = (0, list_other_nodes(&[0]));
+        cluster.commit_increment().await;
+        let recovered_count = cluster.count;
+        Listener::join(&cluster.connect_to(&[founder])).await.expect_events_through(recovered_count).await;
+        cluster.nodes_mut()[founder].terminate(TIMEOUT)?;
+        cluster.client = cluster.connect_to(&others);
+        // Some of the missing writes are only in a checkpoint, and the last is only in the log.
+        cluster.write_past_retention(&others).await;
+        cluster.commit_increment().await;
+        let holder = cluster.wait_for_leader_among(&others)?;
+        Listener::join(&cluster.connect_to(&[holder])).await.expect_events_through(cluster.count).await;
+        cluster.nodes_mut()[holder].terminate(TIMEOUT)?;
+        cluster.kill_nodes(&list_other_nodes(&[founder, holder]))?;
+
+        assert_eq!(recover_alone(cluster, founder).await?, recovered_count);
+        cluster.start_nodes(&[holder])?;
+        cluster.wait_for_status(holder, "to rejoin", |status| status.ready)?;
+        assert_eq!(call_query(&cluster.connect_to(&[holder]), "getCount", json!({})).await, recovered_count);
+
+        cluster.kill_nodes(&[founder, holder])?;
+        let (directory, old_files) = (cluster.data_directory(holder), tempfile::tempdir()?);
+        for path in list_files(&directory, "node-superseded-")? {
+            fs::copy(&path, old_files.path().join(path.extension().expect("a dot ends the prefix")))?;
+        }
+        fs::remove_dir_all(&directory)?;
+        copy_directory(old_files.path(), &directory)?;
+        assert_eq!(recover_alone(cluster, holder).await?, cluster.count);
+        let absent_indexes = list_other_nodes(&[holder]);
+        absent_indexes.iter().try_for_each(|&index| cluster.wipe_node(index))?;
+        cluster.start_nodes(&absent_indexes)
+    });
+}
+
+/// Starts the node `index` while no other runs, recovers it, and returns its counter.
+async fn recover_alone(cluster: &mut Cluster<'_>, index: usize) -> Result<serde_json::Value> {
+    cluster.start_nodes(&[index])?;
+    cluster.wait_for_status(index, "to explain why it waits", |status| status.detail.is_some())?;
+    cluster.run_admin_command(["recover", "--accept-data-loss"])?;
+    cluster.wait_for_status(index, "to be ready", |status| status.ready)?;
+    Ok(call_query(&cluster.connect_to(&[index]), "getCount", json!({})).await)
+}

@@ -1,0 +1,212 @@
+//! Which side continues when nodes restart, or lose their majority, between a recovery and the meeting of the sides.
+
+use super::cluster::{Cluster, milliseconds, seconds};
+use super::disk_faults::{get_reason, move_to_new_disk, start_cluster};
+use super::histories::{
+    check_both_sides_keep_data, meet_recovery_without_leader, recover_beside_running_majority, recover_on,
+};
+use crate::message::Condition;
+
+fn restart_until_ready(cluster: &mut Cluster, index: usize) {
+    cluster.restart(index);
+    cluster.wait_until("the restarted node is ready", |cluster| cluster.is_ready(index));
+}
+
+/// Heals the network, and returns whether all nodes then serve the epoch of `index`.
+fn is_epoch_adopted(cluster: &mut Cluster, index: usize) -> bool {
+    let epoch = cluster.get_epoch(index);
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    (0..cluster.nodes.len()).all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch)
+}
+
+#[test]
+fn last_node_of_a_cut_off_majority_keeps_its_writes_after_the_founder_restarts() {
+    let (mut cluster, [founder, _, follower]) = recover_beside_running_majority(5);
+    cluster.kill(follower);
+    cluster.run_for(seconds(5));
+    restart_until_ready(&mut cluster, founder);
+    check_both_sides_keep_data(&mut cluster, founder);
+}
+
+#[test]
+fn last_node_of_a_cut_off_majority_keeps_its_writes_after_a_second_recovery() {
+    let (mut cluster, [founder, _, follower]) = recover_beside_running_majority(5);
+    cluster.kill(follower);
+    cluster.run_for(seconds(5));
+    move_to_new_disk(&mut cluster, founder);
+    recover_on(&mut cluster, founder);
+    check_both_sides_keep_data(&mut cluster, founder);
+}
+
+#[test]
+fn cut_off_majority_keeps_its_writes_through_overlapping_restarts() {
+    let (mut cluster, [founder, leader, follower]) = recover_beside_running_majority(5);
+    for (restarted, stopped) in [(follower, leader), (leader, follower), (follower, leader)] {
+        cluster.kill(restarted);
+        cluster.run_for(seconds(2));
+        cluster.restart(restarted);
+        cluster.run_for(seconds(1));
+        assert!(!cluster.is_ready(restarted));
+        cluster.kill(stopped);
+    }
+    check_both_sides_keep_data(&mut cluster, founder);
+    cluster.restart(leader);
+    check_both_sides_keep_data(&mut cluster, founder);
+    assert!(cluster.is_ready(leader) && cluster.is_ready(follower));
+}
+
+#[test]
+fn idle_majority_that_runs_during_the_command_keeps_its_earlier_writes() {
+    for has_outage_before_command in [false, true] {
+        let (mut cluster, [a, b, founder]) = start_cluster();
+        cluster.isolate(&[founder]);
+        cluster.commit(1);
+        // After an election, the write is of an earlier term.
+        cluster.nodes[a].paused_until = cluster.now + milliseconds(900);
+        cluster.run_for(seconds(3));
+        let restart_majority =
+            |cluster: &mut Cluster| [a, b].into_iter().for_each(|index| restart_until_ready(cluster, index));
+        if has_outage_before_command {
+            restart_majority(&mut cluster);
+        }
+        recover_on(&mut cluster, founder);
+        cluster.propose(founder).unwrap();
+        if !has_outage_before_command {
+            restart_majority(&mut cluster);
+        }
+        check_both_sides_keep_data(&mut cluster, founder);
+    }
+}
+
+/// Three of five nodes have no majority during a recovery on the other two, and then regain it. One of the three
+/// keeps running. Returns the cluster and the recovered nodes.
+fn regain_majority_after_recovery() -> (Cluster, [usize; 2]) {
+    let (mut cluster, [a, b, c, founder, other]) = start_cluster();
+    cluster.isolate(&[founder, other]);
+    cluster.commit(1);
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, founder);
+    cluster.commit(5);
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until("the majority is ready", |cluster| {
+        [a, b, c].iter().all(|&index| cluster.is_ready(index))
+    });
+    (cluster, [founder, other])
+}
+
+#[test]
+fn majority_that_returns_without_a_write_joins_the_recovery() {
+    for restarts_recovered_nodes in [false, true] {
+        let (mut cluster, recovered) = regain_majority_after_recovery();
+        for index in recovered.into_iter().filter(|_| restarts_recovered_nodes) {
+            restart_until_ready(&mut cluster, index);
+        }
+        assert!(is_epoch_adopted(&mut cluster, recovered[0]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovery whose nodes have all restarted has no age")]
+fn majority_that_returns_without_a_write_joins_a_recovery_that_has_restarted() {
+    let (mut cluster, recovered) = regain_majority_after_recovery();
+    recovered.into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until("the founder is ready", |cluster| cluster.is_ready(recovered[0]));
+    assert!(
+        is_epoch_adopted(&mut cluster, recovered[0]),
+        "known issue: a recovery whose nodes have all restarted has no age"
+    );
+}
+
+/// The leader appends an entry without a majority, and commits it only after a recovery with `entry_count` entries.
+/// Returns the cluster, the founder and that leader.
+fn commit_pending_entry_after_recovery(entry_count: usize) -> (Cluster, [usize; 2]) {
+    let (mut cluster, [leader, follower, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.kill(follower);
+    let index = cluster.propose(leader).unwrap();
+    recover_on(&mut cluster, founder);
+    cluster.commit(entry_count);
+    restart_until_ready(&mut cluster, follower);
+    cluster.wait_until("the entry commits", |cluster| cluster.get_status(follower).commit_index >= index);
+    (cluster, [founder, leader])
+}
+
+#[test]
+fn unanswered_call_from_before_the_command_does_not_stop_the_recovery() {
+    let (mut cluster, [founder, _]) = commit_pending_entry_after_recovery(5);
+    assert!(is_epoch_adopted(&mut cluster, founder));
+}
+
+#[test]
+fn call_that_commits_after_the_command_survives_an_unused_recovery() {
+    let (mut cluster, [_, leader]) = commit_pending_entry_after_recovery(0);
+    assert!(is_epoch_adopted(&mut cluster, leader));
+}
+
+#[test]
+fn majority_that_regains_its_links_keeps_its_later_writes() {
+    let (mut cluster, [a, b, founder]) = start_cluster();
+    [a, b].into_iter().for_each(|index| cluster.isolate(&[index]));
+    recover_on(&mut cluster, founder);
+    cluster.propose(founder).unwrap();
+    cluster.heal();
+    cluster.isolate(&[founder]);
+    let find_leader =
+        |cluster: &Cluster| [a, b].into_iter().find(|&index| cluster.get_status(index).writable.is_some());
+    cluster.wait_until("the majority has a leader", |cluster| find_leader(cluster).is_some());
+    cluster.run_for(seconds(1));
+    let leader = find_leader(&cluster).unwrap();
+    let index = cluster.propose(leader).unwrap();
+    cluster.wait_until("the entry commits", |cluster| cluster.get_status(leader).commit_index >= index);
+    cluster.kill(leader);
+    check_both_sides_keep_data(&mut cluster, founder);
+}
+
+/// Starts the stopped node of a protected majority, which hears only the founder, and gives up its id.
+fn start_beside_founder(cluster: &mut Cluster, survivor: usize, stopped: usize) {
+    cluster.blocked_links.insert((survivor, stopped));
+    cluster.restart(stopped);
+    cluster.wait_until("the id is given up", |cluster| cluster.get_condition(stopped) == Condition::Damaged);
+    cluster.run_for(seconds(1));
+}
+
+#[test]
+fn protected_majority_resumes_when_its_stopped_node_hears_the_recovery_first() {
+    for entry_count in [0, 5] {
+        let (mut cluster, [founder, survivor, stopped]) = meet_recovery_without_leader(entry_count);
+        start_beside_founder(&mut cluster, survivor, stopped);
+        assert_eq!(is_epoch_adopted(&mut cluster, survivor), entry_count == 0);
+        assert!(entry_count == 0 || get_reason(&cluster, founder).contains("a rival history"));
+        restart_until_ready(&mut cluster, stopped);
+        assert_eq!(cluster.get_epoch(stopped), cluster.get_epoch(survivor));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart makes the loss of a superseded id final")]
+fn protected_majority_resumes_when_its_node_restarts_after_hearing_only_the_recovery() {
+    let (mut cluster, [_, survivor, stopped]) = meet_recovery_without_leader(0);
+    start_beside_founder(&mut cluster, survivor, stopped);
+    cluster.restart(stopped);
+    let is_resumed = is_epoch_adopted(&mut cluster, survivor);
+    assert_eq!(cluster.get_count("state replaced"), 0);
+    assert!(is_resumed, "known issue: a restart makes the loss of a superseded id final");
+}
+
+#[test]
+fn node_with_an_old_disk_does_not_reclaim_its_id() {
+    let (mut cluster, [_, survivor, stopped]) = recover_beside_running_majority(5);
+    let image = cluster.nodes[stopped].capture_image();
+    cluster.propose(survivor).unwrap();
+    cluster.run_for(seconds(1));
+    cluster.kill(stopped);
+    cluster.nodes[stopped].restore_image(&image, true);
+    cluster.run_for(seconds(2));
+    cluster.heal();
+    cluster.run_for(seconds(2));
+    start_beside_founder(&mut cluster, survivor, stopped);
+    cluster.heal();
+    assert!(!cluster.run_until(seconds(10), |cluster| cluster.get_condition(stopped).has_valid_id()));
+    assert!(cluster.get_process(stopped).consensus.rejoin.distrust_reason.contains("its disk is old"));
+}

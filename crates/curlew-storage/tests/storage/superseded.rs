@@ -1,0 +1,45 @@
+//! The files that a node keeps when a forced recovery replaces its data.
+
+use curlew_storage::{MemoryDisk, Wal, WalRecovery};
+
+use crate::fixture::{LogModel, Trees, WAL_CONFIG, create_random, open_store, open_wal};
+use crate::inherited_files::copy_without_sync;
+
+#[test]
+fn superseded_files_outlast_their_replacement_after_a_power_loss_at_any_operation() {
+    for operation_count in 0.. {
+        let (disk, mut random) = (MemoryDisk::new(operation_count), create_random(1));
+        let (mut wal, mut log) = (Wal::create(disk.to_shared(), WAL_CONFIG).unwrap(), LogModel::default());
+        for _ in 0..20 {
+            wal.append(&log.generate_batch(&mut random));
+            log.contents.sync_count = wal.sync().unwrap();
+        }
+        let (trees, store) = (Trees::generate(&mut random, 50), open_store(&disk));
+        trees.write_checkpoint(&store).unwrap();
+
+        disk.fail_after_operations(operation_count);
+        let first_result = store.keep_superseded_files("1-2");
+        let is_complete = first_result.is_ok();
+        if is_complete {
+            // This adds a segment to the marker, and that segment is not kept.
+            disk.fail_after_operations(1000);
+            wal.get_maintenance().run().unwrap();
+        }
+        drop(wal);
+        disk.crash();
+        let store = open_store(&disk);
+        let prefix = first_result.or_else(|_| store.keep_superseded_files("1-2")).unwrap();
+
+        Trees::generate(&mut random, 80).write_checkpoint(&store).unwrap();
+        store.collect_garbage().unwrap();
+        Wal::create(disk.to_shared(), WAL_CONFIG).unwrap();
+        disk.crash();
+
+        let copy = copy_without_sync(&disk, 1, |name| name.strip_prefix(&prefix));
+        trees.check_checkpoint(&open_store(&copy).get_current().unwrap());
+        assert!(matches!(open_wal(&copy), WalRecovery::Copied(_, contents) if log.matches(&contents)));
+        if is_complete {
+            return;
+        }
+    }
+}
