@@ -18,7 +18,18 @@ segments do not end with messages. One that makes new calls is between messages,
 | A client that has no provider closes on `needsToken` | Released libraries, and those whose provider fails, would still stay suspended. |
 | A WebSocket ping at the expiry, whose pong marks the end of the backlog | The Rust client sends no pong while over 64 KiB are unsent. |
 
-**Cost.** A client without a token that saturates its link stays suspended until its backlog has arrived, which its window and the 16 MiB of deferred messages bound.
+**Cost, and what remains of UR5.** A client without a token whose calls fill its link looks like one whose token is queued. It stays suspended until its window of 1,024 calls or 16 MiB have arrived.
+On real processes and a link of 20 KB/s, with a token of 5 s:
+
+| Calls after the upload | Closed before the fix | Closed now |
+|---|---|---|
+| 12 KB every 3 s | Not within 60 s | After 22 s |
+| 1 KB every 100 ms | After 14 s | After 29 s |
+| 1 KB every 40 ms, which fills the link | After 14 s | After 79 s |
+| 12 KB every 500 ms, which fills the link | Not run | Not within 140 s |
+
+That delay was accepted, since such a client fails either way, whereas UG3 stopped a client that did nothing wrong. A fixed deadline would bring UG3 back for longer backlogs.
+`calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended` is expected to fail.
 
 **Still open.** Queued calls that each arrive whole, as when each is a TLS record, are the same input as new calls. `small_calls_between_an_upload_and_its_new_token_get_progress_and_run`, which is expected to fail,
 and `frequent_calls_do_not_keep_a_connection_without_a_token_suspended` send the same bytes at the same times for 10 s, and need opposite answers. Only a new field of the protocol could separate them.

@@ -497,20 +497,38 @@ fn small_calls_between_an_upload_and_its_new_token_get_progress_and_run() {
     assert_eq!(simulation.read_transcript(0, 100).iter().filter(|line| *line == "result 1").count(), 61);
 }
 
-#[test]
-fn a_backlog_of_small_calls_between_an_upload_and_its_new_token_gets_progress_and_runs() {
-    let mut simulation = upload_past_expiry();
+/// Sends 60 small calls without a pause, over more than 20 s.
+fn send_backlog(simulation: &mut Simulation) {
     let args = Payload::from_value(&json!({ "text": "x".repeat(1_000) })).unwrap();
     let mut backlog = Vec::new();
     for id in 10..70 {
         let query = ClientFrame::Query { id, name: "readSeq".into(), args: args.clone(), after: None };
         backlog.extend(simulation.encode_message(0, &query));
     }
-    // The segments of a backlog do not end with its messages. It takes over 20 s.
+    // The segments of a backlog do not end with its messages.
     for segment in backlog.chunks_mut(1_460) {
         simulation.run_for_ms(500);
         simulation.send_encoded(0, segment);
     }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: calls that fill the link keep a connection without a token suspended"
+)]
+fn calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended() {
+    let mut simulation = upload_past_expiry();
+    (0..6).for_each(|_| send_backlog(&mut simulation));
+    assert!(
+        simulation.read_transcript(0, 0) == ["closed token_expired"],
+        "known issue: calls that fill the link keep a connection without a token suspended"
+    );
+}
+
+#[test]
+fn a_backlog_of_small_calls_between_an_upload_and_its_new_token_gets_progress_and_runs() {
+    let mut simulation = upload_past_expiry();
+    send_backlog(&mut simulation);
     let is_progress = |frame: &&ServerFrame| **frame == ServerFrame::Progress { needs_token: false };
     assert!(simulation.clients[0].frames.iter().filter(is_progress).count() >= 40);
     assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
