@@ -8,5 +8,6 @@ The guard now accepts as a row what the reader does, and both take the lowest ce
 Test: `commands::import::tests::empty_cells_and_blank_lines_do_not_hide_rows_in_a_quoted_cell`.
 
 **Open: TZ2.** An independent model tester of the last changes found such a file that is valid: a cell of two lines, followed by enough empty columns that its last line has a row's
-cell count. It is refused with advice, and nothing is imported. No fix was tried, since the same bytes can be two rows with stray quotes.
+cell count. It is refused with advice, and nothing is imported. The same bytes can be two rows with stray quotes, so no reader can accept them all.
+Checking each line against the columns' types was considered and rejected. It does not help if the first column is text, and a row with a mistyped cell would then be merged silently instead of refused.
 Expected to fail: `a_multiline_cell_before_empty_columns_is_imported`.

@@ -14,6 +14,20 @@ write p99 of 30.6 ms at normal priority, against 19.3 ms. It was not measured ag
 
 **Test.** `write_threads::tests::a_thread_that_holds_sockets_keeps_the_priority_of_the_shards`.
 
+## Whether a call starves, or a collapse outlasts its load
+
+Neither happens at the sizes that a deterministic test can have.
+
+- **K21.** A lent socket is still not read. But a shard takes back sockets, reads them and only then writes, in that order in each turn. So input waits for one loan at most, and so does
+  its reply. `gateway::slow_threads_starve_no_call_of_a_hot_room_s_listener` keeps 600 listeners behind in a hot room, with loans of 20 ms on average, and each gets its reply within 500 ms.
+  It runs the gateway's core. The read after a loan is checked on real sockets, by `other_threads_write_every_event_in_commit_order`.
+- **K19.** `sim::the_cluster_serves_a_light_load_again_after_an_overload` sends 100 calls a second for 10 s to an executor that runs about 8, while stalled gateways make clients move and reconnect.
+  The executor stays that slow, and 2 calls a second go on. A call of another procedure commits beside the backlog, no client moves after the first 5 s, and every call succeeds again from 45 s on.
+  Clients resend the backlog until their timeout of 30 s, and until then most new calls of that procedure wait or fail. In ten seeds the backlog was gone about 35 s after the load.
+  The simulator charges no CPU time for a handshake, so it cannot show that handshakes feed a collapse.
+
+A first version let the slow executor take one input in each step, as some seeds do. It then committed almost nothing for 12 s at a time, and still drained within about a minute. A real thread takes all waiting inputs.
+
 ## What no test shows
 
 - That a hot room triples the write p99 is a latency on full cores. It remains, and has no deterministic test.

@@ -46,7 +46,7 @@ pub use call::{SharedInterpreter, check_call};
 pub use checkpointer::{Checkpointer, CheckpointerInput};
 pub use cluster_clock::ClockOffset;
 pub use config::{EXTRA_LOG_MEMORY_BYTES, ReplicaConfig};
-pub use driver::{Driver, DriverInput};
+pub use driver::{AdminOperation, Driver, DriverInput};
 pub use executor::{
     BLAME_RETENTION, Executor, ExecutorInput, LogGate, Permit, SlowResult, SpeculationConfig,
     SpeculationCounts, SpeculationJob, SpeculationWorker, WorkId,

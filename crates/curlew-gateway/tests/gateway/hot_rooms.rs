@@ -68,6 +68,30 @@ fn starved_threads_delay_only_the_hot_room_s_events() {
     check_hot_event_count(&mut simulation, 50);
 }
 
+/// Each listener always has unsent events, and a thread holds its socket for 20 ms on average.
+#[test]
+fn slow_threads_starve_no_call_of_a_hot_room_s_listener() {
+    let mut simulation = start_simulation();
+    simulation.core.set_busy(true);
+    simulation.write_probabilities = (0.05, 1.0);
+    let run_hot_room = |simulation: &mut Simulation, event_count: usize| {
+        for _ in 0..event_count {
+            simulation.cluster.commit(&["hot"], &json!(null));
+            simulation.run_for_ms(5);
+        }
+    };
+    run_hot_room(&mut simulation, 40);
+    HOT_CLIENTS.for_each(|index| simulation.call_emit(index, "quiet"));
+    run_hot_room(&mut simulation, 100);
+    for client in &simulation.clients[HOT_CLIENTS] {
+        let count_frames = |is_counted: fn(&ServerFrame) -> bool| {
+            client.frames.iter().filter(|frame| is_counted(frame)).count()
+        };
+        assert_eq!(count_frames(|frame| matches!(frame, ServerFrame::Reply { error: None, .. })), 1);
+        assert!(count_frames(|frame| matches!(frame, ServerFrame::Events { .. })) >= 40);
+    }
+}
+
 #[test]
 fn saturated_network_delays_only_the_hot_room_s_events() {
     const EVENT_COUNT: usize = 60;

@@ -101,9 +101,13 @@ pub enum DriverInput {
 
 /// An admin's request that consensus carries out.
 pub enum AdminOperation {
+    /// Creates the cluster.
     Initialize,
+    /// Adds the member with this name and peer address.
     AddMember(NodeName, String),
+    /// Removes the member with this name.
     RemoveMember(NodeName),
+    /// Starts a new epoch from the members that answer.
     Recover,
 }
 

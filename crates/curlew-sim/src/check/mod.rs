@@ -15,6 +15,7 @@ mod size_limit;
 mod steadiness;
 mod streams;
 mod task_starts;
+mod waiting_tasks;
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,7 @@ use self::history::History;
 pub(crate) use self::live_list::DEPLOY_ROOM;
 pub(crate) use self::restore::BackupPosition;
 pub(crate) use self::streams::StreamCheck;
+pub(crate) use self::waiting_tasks::WaitingTasks;
 use crate::config::Config;
 use crate::coverage::{Coverage, Path};
 use crate::host::MAX_CLOCK_ERROR_MS;
@@ -218,7 +220,7 @@ impl Checker {
 
     /// Returns when the earliest pending task of `epoch` is to run.
     pub fn get_next_task_time_ms(&self, epoch: Epoch) -> Option<u64> {
-        self.get_history(epoch).model.get_next_task_time_ms()
+        self.get_history(epoch).model.find_next_task(|_| true).map(|(_, run_at_ms)| run_at_ms)
     }
 
     /// Returns whether a deploy is in progress in the newest epoch.

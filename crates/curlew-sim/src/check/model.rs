@@ -118,8 +118,10 @@ pub(super) struct Model {
 }
 
 impl Model {
-    pub fn get_next_task_time_ms(&self) -> Option<u64> {
-        self.tasks.values().map(|task| task.run_at_ms).min()
+    /// Returns the key and the time of the earliest task whose key satisfies `is_counted`.
+    pub fn find_next_task(&self, is_counted: impl Fn(&str) -> bool) -> Option<(&str, u64)> {
+        let tasks = self.tasks.iter().map(|(key, task)| (key.as_str(), task.run_at_ms));
+        tasks.filter(|(key, _)| is_counted(key)).min_by_key(|(_, run_at_ms)| *run_at_ms)
     }
 
     /// Returns whether each task that `effects` write is left with the model's time of its next run.

@@ -59,9 +59,6 @@ impl World {
             return;
         }
         let replica = self.servers[leader].get_replica().expect("the leader is running");
-        if self.read_clocks(leader).monotonic < replica.observations.slow_result_due_at {
-            return;
-        }
         let history = self.checker.get_history(replica.observations.last_committed.epoch);
         // A size limit blocks tasks.
         if history
@@ -72,11 +69,13 @@ impl World {
         {
             return;
         }
-        let Some(run_at_ms) = history.model.get_next_task_time_ms() else { return };
+        let now = self.read_clocks(leader).monotonic;
+        let is_counted = |key: &str| !replica.observations.waiting_tasks.is_waiting(key, now);
+        let Some((key, run_at_ms)) = history.model.find_next_task(is_counted) else { return };
         let lateness = Duration::from_millis(self.get_time_ms().saturating_sub(run_at_ms));
         assert!(
             lateness <= MAX_TASK_LATENESS,
-            "P4: a task is {lateness:?} late, although n{leader} has had a healthy majority for {steady_time:?}"
+            "P4: task {key:?} is {lateness:?} late, although n{leader} has had a healthy majority for {steady_time:?}"
         );
         self.checker.coverage.record_if(self.clients.is_load_running, Path::LatenessCheckedUnderLoad);
     }

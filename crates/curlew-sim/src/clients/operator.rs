@@ -17,7 +17,7 @@ use crate::world::{HostId, World, trace};
 pub(super) const OPERATOR: usize = 0;
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(12);
 
-type AdminResult = Option<Result<String, CallError>>;
+pub(crate) type AdminResult = Option<Result<String, CallError>>;
 
 impl World {
     /// Starts the servers, creates the cluster and deploys the first version.

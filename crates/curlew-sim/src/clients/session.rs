@@ -45,6 +45,8 @@ pub(crate) struct Session {
     pub standby_count: usize,
     pub move_count: usize,
     pub loss_count: usize,
+    /// The attempts that passed the rate limit, and were then refused as `overloaded`.
+    pub shed_call_count: u32,
     endpoints: Vec<HostId>,
     /// By the id of each open socket whose handshake's response has arrived.
     decoders: BTreeMap<u64, FrameDecoder>,
@@ -84,6 +86,7 @@ impl World {
             standby_count: 0,
             move_count: 0,
             loss_count: 0,
+            shed_call_count: 0,
             endpoints,
             encoding: self.random.draw_item(&[Encoding::Json, Encoding::MessagePack]),
             decoders: BTreeMap::new(),
@@ -204,6 +207,9 @@ impl World {
             self.checker.coverage.record_if(matches!(frame, ServerFrame::Move { .. }), Path::MoveAdvised);
             if let ServerFrame::Reply { error: Some(error), .. } = &frame {
                 self.checker.record_excess(&error.message);
+                let is_shed = *error.code == *SystemCode::Overloaded.as_str()
+                    && !error.message.contains("calls a second");
+                self.clients.sessions[index].shed_call_count += u32::from(is_shed);
             }
             let session = &mut self.clients.sessions[index];
             if session.is_standby(socket) {

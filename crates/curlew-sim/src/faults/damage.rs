@@ -3,9 +3,7 @@
 //! Fewer than half of the members are damaged at once. A node counts as damaged until a process
 //! that started after the damage is a settled voter.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_protocol::admin::AdminRequest;
@@ -17,9 +15,6 @@ use crate::coverage::{Fault, Path};
 use crate::host::{Exit, Server, parse_host};
 use crate::random::Draw;
 use crate::world::{HostId, World, trace};
-
-/// How long `curlew recover` is documented to wait for the members.
-const RECOVERY_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl World {
     /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
@@ -166,7 +161,7 @@ impl World {
         if members.len() < 3 || !self.is_cluster_intact() {
             return false;
         }
-        self.accept_loss();
+        self.expect_forced_recovery(true);
         members.shuffle(&mut self.random);
         for &host in &members[..members.len() / 2 + 1] {
             trace!(self, "wiping n{host}");
@@ -216,9 +211,7 @@ impl World {
                     world.inject_random_fault()
                 });
             }
-            let is_running = world.watch_survey();
-            world.send_admin_request(gateway, AdminRequest::Recover {}, move |world, result| {
-                is_running.set(false);
+            world.send_recover_command(gateway, |world, result| {
                 if result.is_none_or(|result| result.is_err() && !world.are_members_ready()) {
                     world.recover_when_all_answer();
                 }
@@ -226,33 +219,10 @@ impl World {
         });
     }
 
-    /// Accepts a loss if the `curlew recover` that starts now has chosen no founder when it stops waiting for silent
-    /// members, and a fault may have silenced one. The caller clears the returned flag when the command ends.
-    fn watch_survey(&mut self) -> Rc<Cell<bool>> {
-        let (is_running, epoch_count) = (Rc::new(Cell::new(true)), self.checker.count_epochs());
-        let (flag, started_at) = (Rc::clone(&is_running), self.now);
-        self.schedule_after(RECOVERY_SURVEY_TIMEOUT, move |world| {
-            let is_surveying = flag.get() && world.checker.count_epochs() == epoch_count;
-            if is_surveying && !world.were_members_reachable_since(started_at) {
-                world.accept_loss();
-            }
-        });
-        is_running
-    }
-
-    /// Returns whether every member has run without a stall, and with reliable routes to the others, since `time`.
-    fn were_members_reachable_since(&self, time: Duration) -> bool {
-        let members = &self.faults.members;
-        members.iter().all(|&host| {
-            let is_reachable =
-                |&peer| self.network.get_reliable_since(host, peer).is_some_and(|since| since <= time);
-            self.servers[host].process.as_ref().is_some_and(|process| process.disturbed_until <= time)
-                && members.iter().all(is_reachable)
-        })
-    }
-
-    fn accept_loss(&mut self) {
-        (self.checker.may_change_epoch, self.checker.is_loss_accepted) = (true, true);
+    /// Lets a forced recovery run without further faults. It may lose records only if `may_lose_records`.
+    pub(super) fn expect_forced_recovery(&mut self, may_lose_records: bool) {
+        self.checker.may_change_epoch = true;
+        self.checker.is_loss_accepted |= may_lose_records;
         (self.faults.is_exclusive, self.faults.is_recovering) = (true, true);
     }
 

@@ -7,12 +7,13 @@ use curlew_protocol::link::{LinkResponse, Role};
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, LogWriterInput, Output, RouterInput,
 };
-use curlew_types::{SystemCode, Term};
+use curlew_types::Term;
 use rand::Rng;
 
 use super::parse_host;
-use crate::check::EntryId;
+use crate::check::{EntryId, WaitingTasks};
 use crate::coverage::{Fault, Path};
+use crate::faults::Survey;
 use crate::world::{HostId, World, trace};
 
 /// The parts of a node's `not_ready_reason` that show a recovery path.
@@ -22,10 +23,6 @@ const REASONS: [(&str, Path); 4] = [
     ("its disk is old", Path::OldDiskDetected),
     ("its files are copies", Path::CopiedFilesDetected),
 ];
-/// Only a fault makes a run this long. The wait of a shorter one's result ends within the allowed lateness of tasks.
-const MIN_PROLONGED_RUN_TIME: Duration = Duration::from_millis(400);
-/// Covers the executor's own margins for that wait, and the commit.
-const SLOW_RESULT_MARGIN: Duration = Duration::from_millis(200);
 
 /// What has been seen of one process of a node.
 #[derive(Default)]
@@ -35,8 +32,9 @@ pub(crate) struct Observations {
     pub settled_at: Duration,
     /// When it was last the only voter, and so a majority by itself.
     pub sole_voter_at: Duration,
-    /// Until when, by its monotonic clock, the result of a run that a fault had prolonged may wait for its `ctx.now`.
-    pub slow_result_due_at: Duration,
+    pub waiting_tasks: WaitingTasks,
+    /// The survey of the last `curlew recover` that its driver has taken.
+    pub survey: Option<Survey>,
     pub is_ready: bool,
     pub is_serving: bool,
     pub is_ready_to_exit: bool,
@@ -45,20 +43,9 @@ pub(crate) struct Observations {
     /// The mutations that have reached the executor, and the batches that it has proposed.
     pub received_call_count: usize,
     pub proposal_count: usize,
-    /// The calls that it has refused as `overloaded`.
-    pub shed_call_count: u32,
     /// The jobs that it has sent to the speculation worker.
     pub worker_job_count: usize,
     last_permit_term: Option<Term>,
-}
-
-impl Observations {
-    /// Notes that the executor takes a worker's result at `now`. That may wait for twice its `run_time`.
-    pub fn record_slow_result(&mut self, now: Duration, run_time: Duration) {
-        if run_time >= MIN_PROLONGED_RUN_TIME {
-            self.slow_result_due_at = self.slow_result_due_at.max(now + 2 * run_time + SLOW_RESULT_MARGIN);
-        }
-    }
 }
 
 impl World {
@@ -123,9 +110,6 @@ impl World {
                     (status.node.ready, status.unavailable.is_none());
             }
             Output::Link(_, LinkResponse::Redirect { .. }) => coverage.record(Path::CallRedirected),
-            Output::Link(_, LinkResponse::Reply { result: Err(error), queue_delay_us: 0, .. }) => {
-                observations.shed_call_count += u32::from(error.system_code() == Some(SystemCode::Overloaded))
-            }
             Output::Link(_, LinkResponse::Reply { queue_delay_us: 1.., .. }) => {
                 coverage.record(Path::QueueDelayReported)
             }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
-    Applier, Checkpointer, ClockOffset, Driver, Executor, ExecutorInput, Inspector, LinkId, LinkReceiver,
-    LogMaintainer, LogWriter, Now, Outbox, Output, PeerMessage, QueryWorker, ReplicaConfig, Router,
-    RouterInput, SpeculationWorker, StateMachine, WorkId, boot_from_disk,
+    AdminOperation, Applier, Checkpointer, ClockOffset, Driver, DriverInput, Executor, ExecutorInput,
+    Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, Now, Outbox, Output, PeerMessage, QueryWorker,
+    ReplicaConfig, Router, RouterInput, SpeculationWorker, StateMachine, WorkId, boot_from_disk,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -20,6 +20,7 @@ use super::{Exit, Observations, ThreadKind, parse_host};
 use crate::application::{QUERY_NAME, USER_ROLE, get_interpreter, take_attempt_reports, take_last_work};
 use crate::clients::create_auth;
 use crate::coverage::{Fault, Path};
+use crate::faults::Survey;
 use crate::world::{HostId, World, trace};
 
 /// A state machine and its queue. Inputs wait while there is no machine yet.
@@ -97,19 +98,42 @@ impl Replica {
         self.driver.machine.is_some()
     }
 
-    /// Reads the clock that the executor will have in a step that takes `input_limit` inputs.
-    fn follow_executor_clock(&mut self, now: Duration, input_limit: usize) {
-        self.executor_step_at = now;
-        for input in self.executor.inbox.iter().take(input_limit) {
-            if let ExecutorInput::SlowCallFinished(_) = input {
-                let sent_at = self.slow_job_starts.pop_front().expect("each result has a job");
-                self.observations.record_slow_result(now, now - sent_at);
-            }
+    /// Reads the clock that the executor will have in a step that takes `input_limit` inputs, and the results of that
+    /// step. The last fault of the executor or the worker ends at `disturbed_until`.
+    fn follow_executor(&mut self, now: Duration, input_limit: usize, disturbed_until: Duration) {
+        let inputs = self.executor.inbox.iter().take(input_limit);
+        for input in inputs.clone() {
             if let ExecutorInput::SetClock(clock) = input {
                 self.executor_clock = Some(*clock);
             }
         }
+        self.executor_step_at = now;
         self.executor_time_ms = self.executor_clock.map_or(0, |clock| clock.to_time_ms(now));
+        for input in inputs {
+            let ExecutorInput::SlowCallFinished(result) = input else { continue };
+            let sent_at = self.slow_job_starts.pop_front().expect("each result has a job");
+            if let Some((task, time_ms)) = result.get_timed_task().filter(|_| sent_at < disturbed_until) {
+                let wait = Duration::from_millis(time_ms.saturating_sub(self.executor_time_ms));
+                self.observations.waiting_tasks.add_result(&task.occurrence, now, now - sent_at, wait);
+            }
+        }
+    }
+
+    /// Notes the answers to a survey in a step of the driver that takes `input_limit` inputs. Returns whether one starts.
+    fn follow_survey(&mut self, now: Duration, input_limit: usize) -> bool {
+        let mut is_started = false;
+        for input in self.driver.inbox.iter().take(input_limit).filter(|_| self.driver.machine.is_some()) {
+            match (input, &mut self.observations.survey) {
+                (DriverInput::Admin(_, AdminOperation::Recover), survey) => {
+                    (*survey, is_started) = (Some(Survey::new(now)), true)
+                }
+                (DriverInput::Peer(name, message), Some(survey)) => {
+                    survey.record_message(parse_host(name), message)
+                }
+                _ => {}
+            }
+        }
+        is_started
     }
 
     /// Returns whether the link's thread would itself answer a query with a cursor, from a gateway that has not heard
@@ -219,10 +243,13 @@ impl World {
     pub(super) fn step_machine(&mut self, host: HostId, kind: ThreadKind) {
         let now = self.read_clocks(host);
         let input_limit = if self.random.random_bool(self.config.single_input_probability) { 1 } else { 256 };
-        let replica = self.servers[host].get_replica_mut().expect("only a node has machines");
-        let mut job_time_ms = None;
+        let process = self.servers[host].process.as_mut().expect("the process is running");
+        let disturbed_until = process.get_fault_end(&[ThreadKind::Executor, ThreadKind::SpeculationWorker]);
+        let replica = process.replica.as_mut().expect("only a node has machines");
+        let (mut job_time_ms, mut starts_survey) = (None, false);
         match kind {
-            ThreadKind::Executor => replica.follow_executor_clock(now.monotonic, input_limit),
+            ThreadKind::Executor => replica.follow_executor(now.monotonic, input_limit, disturbed_until),
+            ThreadKind::Driver => starts_survey = replica.follow_survey(now.monotonic, input_limit),
             ThreadKind::SpeculationWorker => {
                 if let Some((time_ms, sent_at)) = replica.job_times.pop_front() {
                     (job_time_ms, replica.last_job_start) = (Some(time_ms), sent_at);
@@ -259,6 +286,9 @@ impl World {
             }
             ThreadKind::Gateway => unreachable!("the gateway is not one of the replica's machines"),
         };
+        if starts_survey {
+            self.watch_survey(host);
+        }
         for report in take_attempt_reports() {
             if let Some(start_ms) = job_time_ms {
                 self.checker.calls.task_starts.add_run(report, start_ms);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use curlew_replica::Output;
 use rand::Rng;
 
+use super::Process;
 use crate::random::Draw;
 use crate::world::{HostId, World};
 
@@ -55,6 +56,15 @@ pub(super) struct Thread {
     slow_until: Duration,
     /// What it has yet to dispatch. It takes no input before it has.
     pub outputs: VecDeque<Output>,
+}
+
+impl Process {
+    /// Returns when, by its monotonic clock, the last stall or slowdown of the threads ends.
+    pub(super) fn get_fault_end(&self, kinds: &[ThreadKind]) -> Duration {
+        let threads = kinds.iter().map(|&kind| &self.threads[kind as usize]);
+        let end = threads.map(|thread| thread.stalled_until.max(thread.slow_until)).max();
+        end.unwrap_or_default().saturating_sub(self.started_at)
+    }
 }
 
 impl World {

@@ -1,11 +1,13 @@
 //! A session has a long backlog under a low rate limit. Its backoffs must waste none of that rate. If the leader
-//! also refuses a part of each retry, the session must still commit all that the leader's queue admits.
+//! also refuses a part of each retry, those calls count against the rate, and every other one must commit.
 
 use super::{ms, run_from_empty};
 use crate::application::Mutation;
+use crate::network::Closure;
 
 const CALLS_PER_S: u32 = 8;
 const CALL_COUNT: u32 = 160;
+const SECOND_COUNT: u32 = 10;
 
 #[test]
 fn the_session_commits_at_the_rate_limit() {
@@ -23,20 +25,25 @@ fn check_commit_rate(max_queued_mutations: usize, expected_per_s: u32) {
         world.config.max_requests_per_s = CALLS_PER_S;
         world.config.max_queued_mutations = max_queued_mutations;
         world.set_up_cluster();
+        // The gateway counts by the seconds of its clock.
+        world.run_for(ms(1000 - world.read_clocks(0).wall_ms % 1000));
         let session = world.add_session(vec![0]);
         for _ in 0..CALL_COUNT {
             world.mutate_in_session(session, Mutation::Post { zones: vec![0], padding_bytes: 0 });
         }
-        world.run_for(ms(10_000));
-        let committed_count = world.clients.sessions[session].replies.len() as u32;
-        let shed_count = world.get_observations(world.find_leader().unwrap()).shed_call_count;
-        assert!(
-            committed_count + shed_count >= 9 * CALLS_PER_S,
-            "{committed_count} calls committed and {shed_count} were shed, so a part of the rate was unused"
+        world.run_for(ms(1000) * SECOND_COUNT);
+        // The session adds no call while the last ones are answered.
+        let routes = [(world.clients.sessions[session].host, 0)];
+        world.close_routes(&routes, Closure::Hold);
+        world.run_for(ms(100));
+        world.open_routes(&routes);
+        let session = &world.clients.sessions[session];
+        let committed_count = session.replies.values().filter(|reply| reply.result.is_ok()).count() as u32;
+        assert_eq!(
+            committed_count + session.shed_call_count,
+            SECOND_COUNT * CALLS_PER_S,
+            "{committed_count} calls committed, and the rest of the rate must have been shed"
         );
-        assert!(
-            (9 * expected_per_s..CALL_COUNT).contains(&committed_count),
-            "{committed_count} calls committed"
-        );
+        assert!(committed_count >= SECOND_COUNT * expected_per_s, "{committed_count} calls committed");
     });
 }

@@ -1,5 +1,8 @@
 //! Work runs on a worker while the state moves on. Its reads can still be valid although it must no longer commit.
 
+use std::time::Duration;
+
+use curlew_protocol::admin::AdminRequest;
 use curlew_replica::SpeculationConfig;
 
 use super::{CLIENT, create_calm_config, ms, run_worlds};
@@ -89,5 +92,32 @@ fn two_attempts_behind_a_slow_call_leave_the_executor_idle() {
         world.run_for(ms(100));
         assert!(world.event_count - event_count < 1000, "the executor spins");
         assert_eq!(world.clients.sessions[session].replies.len(), 0);
+    });
+}
+
+/// The first run misses its time, so the second gets one that is 2.9 s ahead. Its result waits for the last 1.8 s.
+#[test]
+fn a_task_whose_runs_a_fault_prolongs_waits_for_its_time_and_delays_no_other() {
+    run_with_slow_work(|world, leader| {
+        // A failed attempt depends on its time, from which its backoff counts.
+        for (zone, every_ms, failure_count) in [(0, 700, 1), (1, 4000, 0)] {
+            let call = world.start_mutation(leader, Mutation::ScheduleTick { zone, every_ms, failure_count });
+            assert_eq!(world.wait_for_commit(call), None);
+        }
+        world.run_for(ms(500));
+        world.stall_threads(leader, &[ThreadKind::SpeculationWorker], ms(2150));
+        world.run_for(ms(1000));
+        // Its marker is a record that needs no worker.
+        world.send_admin_request(leader, AdminRequest::Verify {}, |_, _| {});
+        world.run_for(ms(1150));
+        let job_count = world.get_observations(leader).worker_job_count;
+        world.poll_until(Duration::from_micros(1), "the task runs again", |world| {
+            world.get_observations(leader).worker_job_count > job_count
+        });
+        world.stall_threads(leader, &[ThreadKind::SpeculationWorker], ms(1100));
+        world.run_for(ms(2600));
+        assert_eq!(world.checker.coverage.get_count(Path::TaskRun), 1, "only the other task has run");
+        world.run_for(ms(1000));
+        assert!(world.checker.coverage.get_count(Path::TaskRetried) > 0);
     });
 }
