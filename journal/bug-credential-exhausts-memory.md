@@ -36,10 +36,11 @@ While its socket is blocked with events unread, its checks follow each other wit
 
 ## Open: what each link holds by itself
 
-A link may hold 64 MiB of identities, 64 MiB of unread responses, and a message of 64 MiB, which by reading is far larger once decoded. The holder of a credential can open any number of links.
+A link may hold 64 MiB of identities, 64 MiB of unread responses, and a message of 64 MiB, which can be dozens of times larger once decoded. The holder of a credential can open any number of links.
 
 A limit on links by that worst case would admit five on a node with 1 GiB, and an honest gateway opens one or two for each thread. A limit on their sum needs a way to refuse, or else it closes honest links again:
 the sender fills the table of identities without asking, and a link that acknowledges events without reading them can only be closed. A fix needs limits that the node grants to each link and can lower, and
 an identity for each gateway that a holder of the shared credential cannot multiply. That is a feature, and was not built. For the same reason, such a holder can fill the limit on subscriptions, so that others' joins are refused.
 
-Expected to fail: `a_node_accepts_no_more_links_than_it_has_memory_for` and `the_identities_of_all_links_stay_within_the_memory_limit`.
+Expected to fail: `a_node_accepts_no_more_links_than_it_has_memory_for`, `the_identities_of_all_links_stay_within_the_memory_limit`,
+`a_message_of_many_empty_addresses_stays_within_the_memory_limit` and `one_link_leaves_a_share_of_the_subscriptions_to_another`.

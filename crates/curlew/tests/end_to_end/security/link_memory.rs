@@ -281,3 +281,31 @@ fn a_node_accepts_no_more_links_than_it_has_memory_for() {
         "known issue: a node accepts any number of links of a gateway credential"
     );
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: one decoded message of a gateway credential exhausts a node's memory"
+)]
+fn a_message_of_many_empty_addresses_stays_within_the_memory_limit() {
+    let cluster = start_small_node();
+    let mut link = Link::open(&cluster);
+    assert!(is_within_memory_limit(&cluster), "the node exceeds its memory limit without the message");
+    link.send_request(&WireRequest::Plain(LinkRequest::Unsubscribe { rooms: vec!["".into(); 8 << 20] }));
+    assert!(!link.is_open(), "the node accepted more rooms than a request may have");
+    assert!(
+        is_within_memory_limit(&cluster),
+        "known issue: one decoded message of a gateway credential exhausts a node's memory"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a gateway credential fills a node's limit on subscriptions")]
+fn one_link_leaves_a_share_of_the_subscriptions_to_another() {
+    let cluster = start_small_node();
+    let (mut first, mut second) = (Link::open(&cluster), Link::open(&cluster));
+    assert!(!(0..EXCESS_REQUEST_COUNT).all(|id| first.subscribe_rooms(id)), "the node has no limit");
+    assert!(
+        second.subscribe_rooms(0),
+        "known issue: a gateway credential fills a node's limit on subscriptions"
+    );
+}
