@@ -14,3 +14,8 @@ The flag that makes a procedure fail on a rejected promise could not serve for t
 
 **A later find of the same kind.** An independent model tester of the operator's tools noted that `expect("a1").toContain(1)` passed, because the matcher converted its argument to a string.
 A string now contains only strings. `verdicts::a_false_assertion_fails_its_test` has the case.
+
+## Iterators
+
+A later model tester of the operator's tools read that `toEqual` finds any two iterators equal, since they have no properties. `a_false_assertion_fails_its_test` confirmed it.
+Reading an iterator would consume it, so it now equals only itself, like a promise.

@@ -12,3 +12,12 @@ Cost: such an import stops, possibly in part. Replacing allocates one key for ea
 Keys that are not serial are the application's own, and `--replace` replaces them whenever they were written.
 
 Test: `stopped_transfers::an_import_replaces_no_row_whose_serial_key_was_stored_after_it_began`.
+
+## A deploy gave the name to another table (VO4)
+
+A later model tester of the operator's tools renamed the table during an import's check, and declared a new one under its name. `--replace` overwrote three acknowledged inserts there, with exit code 0.
+Batches name their table, but the guard above goes by its id, and an unknown id turned it off. Without `--replace`, a deploy during the commits would have split the rows over two tables.
+
+Each batch now carries the id of every imported table, and the check and the leader refuse it if a name has another id. `ImportArguments` gains a field. No stored format changes.
+
+Test: `stopped_transfers::an_import_stops_if_a_deploy_gives_its_table_s_name_to_another_table`, which lost the insert without the fix.

@@ -8,3 +8,14 @@
 so old logs replay unchanged. Leaving the old name paused at the rename would have missed a pause that follows the rename.
 
 **Cost.** Such a deploy decodes the retained catalogs. **Test.** `state::a_rollback_of_a_rename_keeps_the_task_paused`.
+
+## The former name was reused (VO3)
+
+A later model tester of the same tools paused `purge`, deployed it as `purgeOld` beside a new `purge`, and deployed the first version again. The paused code ran as `purge`.
+The fix above moves a pause only to a task that the deploy adds, and this deploy keeps the new `purge`.
+
+Moving the pause anyway would be wrong for the opposite intent, a deploy that finally drops `purgeOld` and keeps the new code: a live task would stop silently. Both deploys have the same
+catalog, and earlier code is not stored. So the leader refuses such a deploy until the kept task is paused too, and names the command.
+
+**Cost.** One more command for that deploy. The check runs when the deploy is admitted, so it misses a pause that is set during its backfill.
+**Test.** `state::a_rollback_to_a_reused_name_does_not_start_a_paused_task`, which fails without the check.

@@ -89,8 +89,14 @@ fn write_rows(
             format!("the import's arguments are invalid: {error}"),
         )
     };
-    let ImportArguments { replace, tables, deferred_targets, reserved_serials, initial_serials } =
+    let ImportArguments { replace, tables, deferred_targets, reserved_serials, initial_serials, table_ids } =
         arguments.to_value().map_err(convert_error)?;
+    for (name, id) in &table_ids {
+        if find_table(transaction.catalog(), name)?.id != *id {
+            let message = format!("a deploy has replaced the table {name:?} since the import began");
+            return Err(CallError::system(SystemCode::InvalidArguments, message));
+        }
+    }
     for (name, serial) in &reserved_serials {
         transaction.reserve_serials(find_table(transaction.catalog(), name)?.id, *serial)?;
     }

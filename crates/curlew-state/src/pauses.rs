@@ -4,7 +4,7 @@
 //! the leader does not choose them.
 
 use curlew_btree::{Direction, KeyRange};
-use curlew_types::Catalog;
+use curlew_types::{Catalog, TaskSchema};
 
 use crate::Effect;
 use crate::store::{PAUSES_TREE, ReadStore, Trees, WriteStore};
@@ -40,6 +40,43 @@ pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalo
     names.iter().for_each(|(_, new_name)| write_pause(trees, new_name, true));
 }
 
+fn list_dropped_paused_tasks<'a>(
+    store: &impl ReadStore,
+    current: &'a Catalog,
+    new: &Catalog,
+) -> Vec<&'a TaskSchema> {
+    current
+        .tasks()
+        .filter(|task| new.get_task_by_id(task.id).is_none() && is_paused(store, &task.name))
+        .collect()
+}
+
+/// Refuses a deploy of `new` that drops a paused task, and keeps an unpaused one under an earlier name of that task.
+/// Catalogs do not show whether it is a rollback, which gives that name the paused code again.
+pub(crate) fn check_reused_paused_names(
+    store: &impl ReadStore,
+    (current, new): (&Catalog, &Catalog),
+    retained: impl Iterator<Item = Catalog>,
+) -> Result<(), String> {
+    let dropped = list_dropped_paused_tasks(store, current, new);
+    for catalog in retained.take(if dropped.is_empty() { 0 } else { usize::MAX }) {
+        for task in &dropped {
+            if let Some(TaskSchema { name, .. }) = catalog.get_task_by_id(task.id)
+                && let Some((before, after)) = current.get_task(name).zip(new.get_task(name))
+                && before.id == after.id
+                && !is_paused(store, name)
+            {
+                return Err(format!(
+                    "the deploy drops the paused task {}, which was named {name} before, and a rollback would start it under \
+                     that name; run `curlew pause {name}` first, and resume it after the deploy if it should run",
+                    task.name
+                ));
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Returns the effects that move the pause of each task that a deploy of `new` drops to a task that it adds under one
 /// of the dropped task's earlier names, as the rollback of a rename does. `retained` lists the deployed catalogs.
 pub(crate) fn list_rollback_pause_effects<'a>(
@@ -47,9 +84,7 @@ pub(crate) fn list_rollback_pause_effects<'a>(
     (current, new): (&'a Catalog, &'a Catalog),
     retained: impl Iterator<Item = Catalog>,
 ) -> Vec<Effect<'a>> {
-    let mut dropped = Vec::from_iter(
-        current.tasks().filter(|task| new.get_task_by_id(task.id).is_none() && is_paused(store, &task.name)),
-    );
+    let mut dropped = list_dropped_paused_tasks(store, current, new);
     let mut effects = Vec::new();
     for catalog in retained.take(if dropped.is_empty() { 0 } else { usize::MAX }) {
         dropped.retain(|task| {

@@ -60,6 +60,12 @@ function formatValue(value: unknown): string {
   return `{${entries.join(", ")}}`;
 }
 
+/** Returns whether the contents of `value` cannot be read without changing it, so that only the same object is equal. */
+function isOpaque(value: object): boolean {
+  const isIterator = "next" in value && (Symbol.iterator in value || Symbol.asyncIterator in value);
+  return isIterator || [Promise, WeakMap, WeakSet].some((kind) => value instanceof kind);
+}
+
 /** Describes the first difference, with its path. */
 function findDifference(
   actual: unknown,
@@ -85,8 +91,6 @@ function findDifference(
     };
     return [...expected].every(removeMatch) ? undefined : describe();
   }
-  // The contents of these cannot be read, so only the same object is equal.
-  const isOpaque = (value: object) => [Promise, WeakMap, WeakSet].some((kind) => value instanceof kind);
   if ((isOpaque(actual) || isOpaque(expected)) && actual !== expected) return describe();
   for (const name of Object.keys(isPartial ? expectedItems : { ...actualItems, ...expectedItems })) {
     const actualItem = Reflect.get(isList ? actualItems : actual, name);

@@ -219,4 +219,8 @@ pub struct ImportArguments {
     /// key is another writer's, and is not replaced.
     #[serde(default)]
     pub initial_serials: Vec<(TableId, i64)>,
+    /// Table names, each with its id when the import began. The call is refused if a deploy has given the name to
+    /// another table.
+    #[serde(default)]
+    pub table_ids: Vec<(String, TableId)>,
 }

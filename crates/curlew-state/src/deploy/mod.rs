@@ -22,7 +22,7 @@ use self::task_backfill::{install_staged_tasks, remove_staged_tasks};
 use self::tasks::{list_changed_ids, list_cron_effects, migrate_tasks};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
-use crate::pauses::{list_rollback_pause_effects, rename_paused_tasks};
+use crate::pauses::{check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks};
 use crate::rows::{delete_serial, get_index_tree, get_table_tree};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
@@ -90,6 +90,8 @@ impl Overlay {
         assert!(self.is_drained(), "a deploy is prepared only on a drained overlay");
         let plan = plan_deploy(current, manifest, allow_drop)?;
         check_repeated_renames(current, &plan.catalog, list_retained_catalogs(store))?;
+        check_reused_paused_names(store, (current, &plan.catalog), list_retained_catalogs(store))
+            .map_err(refuse_deploy)?;
         // Defaults can multiply a manifest's size, and a record that no link carries would stop the log.
         let size_bytes = encode_value(&plan.catalog).len();
         if size_bytes > MAX_CATALOG_BYTES {

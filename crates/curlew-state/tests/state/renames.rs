@@ -149,6 +149,28 @@ fn a_rollback_of_a_rename_keeps_the_task_paused() {
 }
 
 #[test]
+fn a_rollback_to_a_reused_name_does_not_start_a_paused_task() {
+    let mut reusing = create_manifest();
+    let mut renamed = reusing["tasks"][0].clone();
+    (renamed["name"], renamed["renamedFrom"]) = (json!("renamed"), json!("expire"));
+    reusing["tasks"].as_array_mut().unwrap().push(renamed);
+    let pause_task = |fixture: &mut Fixture| {
+        let arguments = curlew_types::Payload::from_value(&json!({ "name": "expire" })).unwrap();
+        fixture.execute(|transaction| transaction.run_builtin("$pause", &arguments)).unwrap();
+    };
+    let mut fixture = Fixture::new();
+    pause_task(&mut fixture);
+    fixture.deploy(reusing, &[]).unwrap();
+    assert!(fixture.drain().begin(0).check_not_paused("expire").is_ok());
+
+    let error = fixture.deploy(create_manifest(), &[]).unwrap_err();
+    assert!(error.message.contains("run `curlew pause expire` first"), "{error}");
+    pause_task(&mut fixture);
+    fixture.deploy(create_manifest(), &[]).unwrap();
+    assert!(fixture.drain().begin(0).check_not_paused("expire").is_err());
+}
+
+#[test]
 fn a_rollback_does_not_repeat_a_rename_whose_former_name_was_reused_later() {
     for (pointer, index, prefix) in DECLARATIONS {
         let (mut fixture, (mut renaming, _)) = (Fixture::new(), rename_to_legacy(pointer, index));

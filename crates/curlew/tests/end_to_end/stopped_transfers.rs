@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::process::Signal;
 use serde_json::json;
 
+use crate::deploys::deploy_source;
 use crate::import_checks::{format_lines, parse_lines};
 use crate::imports::Importer;
 use crate::support::*;
@@ -212,6 +213,30 @@ fn an_import_replaces_no_row_whose_serial_key_was_stored_after_it_began() {
         rows.iter().map(|row| &row["text"]).collect::<Vec<_>>(),
         ["live", "imported", "live", "imported"]
     );
+}
+
+#[test]
+fn an_import_stops_if_a_deploy_gives_its_table_s_name_to_another_table() {
+    const FIELDS: &str = "{ id: t.serial(), text: t.string() }";
+    let source = format!(
+        "export const notes = table({FIELDS}, {{ primaryKey: 'id' }});
+         export const addNote = mutation({{ args: {{}}, handler: (ctx) => ctx.db.insert(notes, {{ text: 'live' }}) }});"
+    );
+    let importer = Importer::start_with_source(&source);
+    let proxy = BlockingProxy::start(&importer, |sent| sent.starts_with(b"GET"));
+    let path = importer.directory.path().join("notes.csv");
+    std::fs::write(&path, "id,text\n1,imported").unwrap();
+    let arguments = ["import", "notes", path.to_str().unwrap(), "--replace"];
+    let mut import = proxy.spawn_until_blocked(importer.create_command_for_url(&proxy.url, &arguments));
+    let renamed =
+        format!("export const old = table({FIELDS}, {{ primaryKey: 'id', renamedFrom: 'notes' }});");
+    deploy_source(&importer.cluster, &(source + &renamed), &[]).unwrap();
+    let inserted_row = importer.admin.call("addNote", json!({}));
+    proxy.release_connections();
+    let exit_status = import.wait_for_exit();
+    assert_eq!(parse_lines(&importer.export_table("notes")), [inserted_row]);
+    assert!(!exit_status.success());
+    assert_contains(import.wait_for_notice("line 2: "), "a deploy has replaced the table \"notes\"");
 }
 
 #[test]

@@ -53,6 +53,7 @@ fn a_false_assertion_fails_its_test() {
         "expect(new TypeError('x')).toEqual(new RangeError('x'));",
         "expect(new ArrayBuffer(1)).toEqual(new ArrayBuffer(2));",
         "expect(Promise.resolve(1)).toEqual(Promise.resolve(2));",
+        "expect(new Map([[1, 'x']]).keys()).toEqual(new Map([[2, 'x']]).keys());",
         "expect(new Set([[1], [1]])).toEqual(new Set([[1], [2]]));",
         "app.query(echo, { text: 'x'.repeat(5 << 20) });",
         "app.as({ subject: 'ann', claims: { note: 'x'.repeat(9000) } }).query(echo, { text: '' });",

@@ -148,6 +148,11 @@ impl BatchBuilder {
         let arguments = Payload::from_value(&ImportArguments {
             replace: inputs.replace,
             initial_serials: guarded_files.map(|file| (file.schema.id, file.initial_serial)).collect(),
+            table_ids: inputs
+                .files
+                .iter()
+                .map(|file| (file.schema.name.to_string(), file.schema.id))
+                .collect(),
             tables,
             deferred_targets,
             ..Default::default()
