@@ -22,6 +22,9 @@ An independent model tester of deploys found that a stored row was still blocked
 After such a failure, the new values are mapped by themselves, and their error rejects the call. Each previous value is then mapped alone, and one that fails has unknown rooms. So have those after the first 8 MiB of previous views, which bounds the memory.
 All runs share the call's time limit. An application that a run has abandoned does not run again.
 
-**Cost.** Only a call whose first run failed pays: one more run for each changed row, in which `publish` repeats its `console` lines. A `publish` that passes the time limit for a stored row still rejects the call, since that error depends on the machine.
+**Cost.** Only a call whose first run failed pays: one more run for each changed row, in which `publish` repeats its `console` lines.
+
+**Open.** A `publish` that passes the time limit for a stored row still rejects the call. No time is left to map the other rows, and a paused machine gives the same error for a valid row, whose rooms would then miss their event.
+`schema::a_stored_row_for_which_publish_does_not_end_can_be_deleted` is expected to fail.
 
 **Tests.** Three more cases in the test above, `schema::stored_rows_whose_views_together_pass_the_output_limit_can_be_deleted` and `stored_bundles::an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws`.

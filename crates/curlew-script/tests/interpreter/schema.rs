@@ -226,6 +226,25 @@ fn stored_rows_whose_views_together_pass_the_output_limit_can_be_deleted() {
     assert_eq!(names, [&["$change"; 9][..], &["$deploy"; 2]].concat());
 }
 
+#[test]
+#[should_panic(expected = "known issue: an endless publish prevents a stored row's deletion")]
+fn a_stored_row_for_which_publish_does_not_end_can_be_deleted() {
+    let mut fixture = Fixture::create_empty();
+    for (publish, name) in [("null", "insert"), ("{ for (;;); }", "remove")] {
+        let source = format!(
+            "export const jobs = table({{ id: t.int() }}, {{ primaryKey: 'id', publish: () => {publish} }});
+            export const insert = mutation({{ handler: (ctx) => void ctx.db.insert(jobs, {{ id: 1 }}) }});
+            export const remove = mutation({{ handler: (ctx) => ctx.db.delete(jobs, 1) }});"
+        );
+        fixture.deploy_source(&source).unwrap();
+        fixture.host.clock_step.set(std::time::Duration::from_millis(if name == "remove" { 100 } else { 0 }));
+        if let Err(error) = fixture.call(name, "{}") {
+            assert_eq!((name, &*error.code), ("remove", "time_limit_exceeded"));
+            panic!("known issue: an endless publish prevents a stored row's deletion");
+        }
+    }
+}
+
 /// Runs the next task at its time or `delay_ms` later, and returns its due time in minutes from the start.
 fn run_next_task(fixture: &mut Fixture, delay_ms: u64) -> u64 {
     fixture.time_ms = fixture.overlay.get_next_task_time_ms().unwrap() + delay_ms;
