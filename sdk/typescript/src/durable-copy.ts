@@ -17,8 +17,7 @@ interface DatabaseRequest<Result> {
 
 interface ObjectStore {
   get(key: string): DatabaseRequest<string | undefined>;
-  put(text: string, key: string): unknown;
-  delete(key: string): DatabaseRequest<undefined>;
+  put(text: string, key: string): DatabaseRequest<unknown>;
 }
 
 interface Transaction {
@@ -41,10 +40,17 @@ export interface DatabaseFactory {
   open(name: string): DatabaseRequest<Database>;
 }
 
+interface WatchedKey {
+  /** The last text that this page has seen in `localStorage`. */
+  text: string;
+  /** Returns the text of an empty value that is newer than `removedText`. */
+  createTombstone(removedText: string): string;
+}
+
 export class DurableCopy {
   private database: Promise<Database> | undefined;
   /** The keys that this page has seen in `localStorage`. One that is absent later was removed, not lost in a crash. */
-  private readonly watchedKeys = new Set<string>();
+  private readonly watchedKeys = new Map<string, WatchedKey>();
   private readonly pollTimer = new Timer();
 
   private constructor(private readonly factory: DatabaseFactory) {
@@ -63,9 +69,12 @@ export class DurableCopy {
     }
   }
 
-  /** Deletes the copy of `key`, which `localStorage` now has, once the application removes the key there. */
-  watchKey(key: string): void {
-    this.watchedKeys.add(key);
+  /**
+   * Replaces the copy of `key`, which `localStorage` now has, with a tombstone once the application removes the key
+   * there. The removal also reaches the disk late, so a crash can bring back any earlier value.
+   */
+  watchKey(key: string, watchedKey: WatchedKey): void {
+    this.watchedKeys.set(key, watchedKey);
     if (!this.pollTimer.isRunning) this.pollTimer.start(REMOVAL_POLL_MS, () => this.pollKeys());
   }
 
@@ -89,22 +98,26 @@ export class DurableCopy {
 
   private pollKeys(): void {
     // A deletion that fails is retried by the next poll or read.
-    for (const key of [...this.watchedKeys]) this.deleteIfRemoved(key).catch(() => {});
+    for (const key of [...this.watchedKeys.keys()]) this.deleteIfRemoved(key).catch(() => {});
     if (this.watchedKeys.size > 0) this.pollTimer.start(REMOVAL_POLL_MS, () => this.pollKeys());
   }
 
   private async deleteIfRemoved(key: string): Promise<void> {
-    if (!this.watchedKeys.has(key) || host.localStorage?.getItem(key) !== null) return;
+    const watchedKey = this.watchedKeys.get(key);
+    if (watchedKey === undefined) return;
+    const text = host.localStorage?.getItem(key);
+    if (typeof text === "string") watchedKey.text = text;
+    if (text !== null) return;
     this.watchedKeys.delete(key);
     try {
       await this.runTransaction("readwrite", (store, transaction) => {
-        const request = store.delete(key);
+        const request = store.put(watchedKey.createTombstone(watchedKey.text), key);
         // A page that is being left runs no further task, in which the transaction would commit by itself.
         transaction.commit?.();
         return request;
       });
     } catch (error) {
-      this.watchKey(key);
+      this.watchKey(key, watchedKey);
       throw error;
     }
   }

@@ -22,6 +22,11 @@ export interface ValueFormat<Value> {
 /** How long another tab's write may take to become visible. */
 const PROPAGATION_TIMEOUT_MS = 2_000;
 const PROPAGATION_POLL_MS = 5;
+/**
+ * The removal of a key advances its revision to the next multiple of this, past any write that the page has not seen.
+ * A new key starts at the first multiple, past the removed values of a library without the durable copy.
+ */
+const REVISIONS_PER_REMOVAL = 2 ** 32;
 
 /** What the clients of one storage object in this process share. */
 interface LocalState {
@@ -123,7 +128,7 @@ export class SharedKey<Value extends { revision?: number }> {
         const newestRevision = Math.max(0, ...(await this.listLockSuffixes("revision")).map(Number));
         const snapshot = await this.readRevision(newestRevision);
         const value = await update(snapshot.value);
-        const revision = Math.max(snapshot.value.revision ?? 0, newestRevision) + 1;
+        const revision = Math.max(snapshot.value.revision ?? REVISIONS_PER_REMOVAL, newestRevision) + 1;
         if (value === undefined) return;
         if (await this.writeValue({ ...value, revision }, snapshot)) return this.publishRevision(revision);
       }
@@ -153,7 +158,7 @@ export class SharedKey<Value extends { revision?: number }> {
   private async readSnapshot(): Promise<Snapshot<Value>> {
     const durableText = await this.localState.durableCopy?.readText(this.key);
     const text = (await this.storage.getItem(this.key)) ?? undefined;
-    if (text !== undefined) this.localState.durableCopy?.watchKey(this.key);
+    if (text !== undefined) this.watchKey(text);
     if (this.cache && this.cache.text === text && this.cache.durableText === durableText) return this.cache;
     let value = this.format.parse(text);
     if (durableText !== undefined && durableText !== text) {
@@ -171,13 +176,30 @@ export class SharedKey<Value extends { revision?: number }> {
     if (durableCopy && !(await durableCopy.replaceText(this.key, snapshot.durableText, text))) return false;
     try {
       await this.storage.setItem(this.key, text);
-      durableCopy?.watchKey(this.key);
+      this.watchKey(text);
     } catch (error) {
       // The write has taken effect if the durable copy has it, even past the quota of `localStorage`.
       if (durableCopy === undefined) throw error;
     }
     this.cache = { text, durableText: durableCopy && text, value };
     return true;
+  }
+
+  private watchKey(text: string): void {
+    const createTombstone = (removedText: string) => this.createTombstone(removedText);
+    this.localState.durableCopy?.watchKey(this.key, { text, createTombstone });
+  }
+
+  /** All tabs compute the same revision, so one that sees the removal late does not supersede a later write. */
+  private createTombstone(removedText: string): string {
+    let removedRevision = 0;
+    try {
+      removedRevision = this.format.parse(removedText).revision ?? 0;
+    } catch {
+      // Removing the key is also how an application discards an unreadable value.
+    }
+    const revision = (Math.floor(removedRevision / REVISIONS_PER_REMOVAL) + 1) * REVISIONS_PER_REMOVAL;
+    return this.format.stringify({ ...this.format.parse(undefined), revision });
   }
 
   private async publishRevision(revision: number): Promise<void> {

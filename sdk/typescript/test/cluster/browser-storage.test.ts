@@ -187,6 +187,49 @@ test.for([
   expect(await listValues(key)).toEqual([1]);
 });
 
+test.for([
+  ["no call", 1, "", [9]],
+  ["a saved call", 1, "append(7); await client.saveState();", [7, 9]],
+  ["a second removal", 2, "append(7); await client.saveState();", [7, 9]],
+] as const)(
+  "a removed value that a crash returns to localStorage is ignored after %s",
+  async ([key, removalCount, script, expectedValues]) => {
+    const page = await (await launchBrowser()).newPage();
+    const pageUrl = await serveClientPage();
+    let removedText: unknown;
+    for (const _ of createRange(0, removalCount)) {
+      await startClient(page, pageUrl, key, false);
+      removedText = await page.evaluate(`(async () => {
+        for (let count = 0; count < 10; count++) await client.saveState();
+        ${SAVE_AND_CLOSE}
+        const text = localStorage.getItem("${key}");
+        localStorage.clear();
+        await curlew.ClientStore.open(localStorage, "${key}");
+        return text;
+      })()`);
+    }
+    await startClient(page, pageUrl, key, false);
+    await page.evaluate(`(async () => { ${script} })()`);
+    await page.goto(`${pageUrl}/crash`);
+    await page.evaluate(`localStorage.setItem("${key}", ${JSON.stringify(removedText)})`);
+    await startClient(page, pageUrl, key, true);
+    await page.evaluate("append(9)");
+    expect(await listValues(key)).toEqual(expectedValues);
+  },
+);
+
+test("a removed value of a library without the durable copy does not replace a later one", async () => {
+  const page = await (await launchBrowser()).newPage();
+  const pageUrl = await serveClientPage();
+  await startClient(page, pageUrl, "legacy", false);
+  await page.evaluate("append(0), client.saveState()");
+  await page.goto(`${pageUrl}/crash`);
+  await page.evaluate(`localStorage.legacy = '{"version":1,"revision":500,"rooms":[],"mutations":[]}'`);
+  await startClient(page, pageUrl, "legacy", true);
+  await page.evaluate("append(1)");
+  expect(await listValues("legacy")).toEqual([0, 1]);
+});
+
 test.fails("known issue: a key that a page without the library removes from localStorage is empty", async () => {
   const page = await (await launchBrowser()).newPage();
   const pageUrl = await serveClientPage();
