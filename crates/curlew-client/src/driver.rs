@@ -28,7 +28,7 @@ pub enum TokenSource {
     Anonymous,
     /// One token. The client closes when it expires.
     Fixed(String),
-    /// A function that is called at the start, before each expiry and upon `token_expired`.
+    /// A function that is called at the start, before each expiry and upon `token_expired` or `invalid_token`.
     Provider(Arc<dyn Fn() -> TokenFuture + Send + Sync>),
 }
 

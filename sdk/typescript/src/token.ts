@@ -38,6 +38,8 @@ export class Token {
   /** Whether the current connection has yet to see `value`. */
   isUnsent = false;
   private failureCount = 0;
+  /** Whether a node has refused a token as invalid since one was last accepted. */
+  private wasInvalid = false;
   private readonly fetchTimer = new Timer();
 
   constructor(
@@ -70,8 +72,19 @@ export class Token {
   /** Schedules the refresh of a token that a node has accepted for `lifetimeMs` more. */
   scheduleRefresh(lifetimeMs: number): void {
     this.failureCount = 0;
+    this.wasInvalid = false;
     const leadMs = Math.min(lifetimeMs / 2, MAX_REFRESH_LEAD_MS) * (0.5 + Math.random() / 2);
     if (this.hasProvider) this.scheduleFetch(Math.max(lifetimeMs - leadMs, MIN_REFRESH_DELAY_MS));
+  }
+
+  /**
+   * Records a refusal as invalid, and returns whether to try one new token. The refused one may have outlived its
+   * signing key while the client was offline, unless it is malformed.
+   */
+  recordInvalid(): boolean {
+    const canReplace = this.hasProvider && !this.wasInvalid && readSubject(this.value ?? "") !== undefined;
+    this.wasInvalid = true;
+    return canReplace;
   }
 
   /**

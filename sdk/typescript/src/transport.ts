@@ -171,7 +171,8 @@ export class Transport {
   }
 
   handleConnectionError(error: CurlewError): void {
-    const isExpired = this.canRefreshToken(error);
+    const isExpired =
+      this.canRefreshToken(error) || (hasSystemCode(error, "invalid_token") && this.token.recordInvalid());
     if (isExpired || isTransient(error)) this.reconnect(describeError(error), isExpired);
     else this.listener.onRefused(error);
   }

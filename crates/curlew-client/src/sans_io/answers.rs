@@ -168,7 +168,8 @@ impl ClientCore {
     }
 
     fn handle_connection_error(&mut self, now: Duration, error: CallError) {
-        let is_expired = self.can_refresh_token(&error);
+        let is_invalid = error.system_code() == Some(SystemCode::InvalidToken);
+        let is_expired = self.can_refresh_token(&error) || (is_invalid && self.token.record_invalid());
         if is_expired {
             // The standby has the same token.
             self.close_standby();

@@ -31,6 +31,8 @@ pub(super) struct Token {
     fetch_at: Option<Duration>,
     fetch_count: u32,
     failure_count: u32,
+    /// Whether a node has refused a token as invalid since one was last accepted.
+    was_invalid: bool,
 }
 
 impl Token {
@@ -42,6 +44,7 @@ impl Token {
             fetch_at: None,
             fetch_count: 0,
             failure_count: 0,
+            was_invalid: false,
         }
     }
 
@@ -87,6 +90,13 @@ impl Token {
         self.failure_count = self.failure_count.saturating_add(1);
     }
 
+    /// Records a refusal as invalid, and returns whether to try one new token. The refused one may have outlived
+    /// its signing key while the client was offline, unless it is malformed.
+    pub(super) fn record_invalid(&mut self) -> bool {
+        let was_invalid = std::mem::replace(&mut self.was_invalid, true);
+        self.has_provider && !was_invalid && self.value.as_deref().and_then(read_subject).is_some()
+    }
+
     /// Drops the token that a node refused as expired, unless a newer one has replaced it. The next one is
     /// fetched at `connect_at`, because a token that was fetched before a backoff may expire in it.
     pub(super) fn discard_expired(&mut self, connect_at: Duration) {
@@ -111,6 +121,7 @@ impl Token {
     /// Schedules the refresh of a token that a node has accepted for `lifetime` more.
     pub(super) fn schedule_refresh(&mut self, now: Duration, lifetime: Option<Duration>, rng: &mut impl Rng) {
         self.failure_count = 0;
+        self.was_invalid = false;
         self.fetch_at = lifetime.filter(|_| self.has_provider).map(|lifetime| {
             let max_lead = (lifetime / 2).min(MAX_REFRESH_LEAD);
             now + (lifetime - rng.random_range(max_lead / 2..=max_lead)).max(MIN_REFRESH_DELAY)

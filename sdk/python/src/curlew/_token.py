@@ -39,6 +39,8 @@ class Token:
         self._on_fetch_repeated = on_fetch_repeated
         self._on_fetch_failed = on_fetch_failed
         self._failure_count = 0
+        # Whether a node has refused a token as invalid since one was last accepted.
+        self._was_invalid = False
         self._fetch_task: asyncio.Task[None] | None = None
         # Whether the current connection has yet to see the value.
         self.is_unsent = False
@@ -60,8 +62,18 @@ class Token:
     def schedule_refresh(self, lifetime_s: float) -> None:
         """Schedules the refresh of a token that a node has accepted for `lifetime_s` more."""
         self._failure_count = 0
+        self._was_invalid = False
         lead_s = min(lifetime_s / 2, MAX_REFRESH_LEAD_S) * jitter.uniform(0.5, 1)
         self._schedule_fetch(max(lifetime_s - lead_s, MIN_REFRESH_DELAY_S))
+
+    def record_invalid(self) -> bool:
+        """Records a refusal as invalid, and returns whether to try one new token.
+
+        The refused one may have outlived its signing key while the client was offline, unless it is malformed.
+        """
+        can_replace = self.has_provider and not self._was_invalid and read_subject(self.value or "") is not None
+        self._was_invalid = True
+        return can_replace
 
     def discard_expired(self, backoff_s: float) -> None:
         """Drops the token that a node refused as expired, unless a newer one has replaced it.

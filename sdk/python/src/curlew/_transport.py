@@ -173,7 +173,8 @@ class Transport:
         return self._can_refresh_token(error) or (is_node_exhausted and has_system_code(error, "unavailable"))
 
     def handle_connection_error(self, error: CurlewError) -> None:
-        is_expired = self._can_refresh_token(error)
+        is_invalid = has_system_code(error, "invalid_token")
+        is_expired = self._can_refresh_token(error) or (is_invalid and self._token.record_invalid())
         if is_expired or is_transient(error):
             self._reconnect(str(error), is_token_expired=is_expired)
         else:

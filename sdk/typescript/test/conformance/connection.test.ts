@@ -17,14 +17,17 @@ vi.setConfig({ testTimeout: TEST_TIMEOUT_MS, hookTimeout: TEST_TIMEOUT_MS });
 let cluster: DevCluster;
 /** It accepts the same tokens and has another epoch, like a restored cluster. */
 let otherCluster: DevCluster;
+/** It has another secret, like a cluster after a rotation. */
+let rotatedCluster: DevCluster;
 
 beforeAll(async () => {
   const secret = await runCurlew("secret");
   cluster = await startDevCluster(LEDGER_APP_DIRECTORY, 3, secret);
   otherCluster = await startDevCluster(LEDGER_APP_DIRECTORY, 1, secret);
+  rotatedCluster = await startDevCluster(LEDGER_APP_DIRECTORY, 1);
 });
 
-afterAll(() => Promise.all([cluster?.stop(), otherCluster?.stop()]));
+afterAll(() => Promise.all([cluster?.stop(), otherCluster?.stop(), rotatedCluster?.stop()]));
 
 /** Submits a mutation that commits while its reply is lost. The client can open no other connection. */
 async function commitWithoutReply(client: TestedClient): Promise<{ outcome: Promise<unknown> }> {
@@ -203,6 +206,28 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     expect(await outcome).toBe(0);
     await laterCalls;
     await client.checkLedger(copy);
+  });
+
+  test("a token whose key was removed during an outage is replaced, each time", async (context) => {
+    const client = await TestedClient.start(name, cluster, context);
+    await client.listValues();
+    for (const [value, nextCluster] of [rotatedCluster, cluster].entries()) {
+      client.setReachable(false);
+      await client.waitForStatus("reconnecting");
+      const outcome = client.appendValue(value);
+      for (const proxy of client.proxies) proxy.targetUrl = nextCluster.urls[0] as string;
+      client.fetchToken = nextCluster.mintToken;
+      client.setReachable(true);
+      expect(await outcome).toBe(value);
+      expect(await client.listValues()).toEqual([value]);
+      await client.waitForStatus("connected");
+    }
+  });
+
+  test("a second invalid token in a row closes the client", async (context) => {
+    const client = await TestedClient.start(name, cluster, context, { fetchToken: rotatedCluster.mintToken });
+    expect(await client.waitForStatus("closed")).toBe("invalid_token");
+    expect(client.tokenRequestCount).toBeGreaterThan(1);
   });
 
   test("a token of another subject closes the client", async (context) => {
