@@ -128,6 +128,37 @@ async fn unread_subscription_ends_with_overloaded_and_blocks_no_reply() {
 }
 
 #[tokio::test]
+async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
+    const RECORD_COUNT: u64 = 40;
+    const EVENTS_PER_RECORD: u32 = 300;
+    let (client, listener) =
+        start_client(ClientOptions { max_buffered_items: 1_000, ..Default::default() }).await;
+    let subscription = client.join(vec!["a".into()], None);
+    let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
+    let Some(ClientFrame::Join { id, .. }) = peer.receive_frame().await else { panic!("no join") };
+    peer.send_frame(ServerFrame::Joined { id, result: None, field_types: None, seq: SEQ, cursor: CURSOR })
+        .await;
+    let mut subscription = subscription.await.unwrap();
+    let positions =
+        || (2..2 + RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)));
+    let reader = tokio::spawn(async move {
+        for (seq, index) in positions() {
+            let Some(SubscriptionItem::Event(event)) = subscription.next_item().await else {
+                panic!("the subscription ended before event {index} of record {seq}")
+            };
+            assert_eq!(
+                (event.cursor.position.seq, event.is_record_end),
+                (seq, index == EVENTS_PER_RECORD - 1)
+            );
+        }
+    });
+    let items =
+        positions().map(|(seq, index)| EventItem(seq, index, "changed".into(), Payload::NULL)).collect();
+    peer.send_frame(ServerFrame::Events { room: "a".into(), items, partial: false }).await;
+    reader.await.unwrap();
+}
+
+#[tokio::test]
 async fn tls_accepts_only_a_trusted_certificate() {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
