@@ -22,13 +22,16 @@ const MAX_ROW_COUNT = 200;
 const RENDER_INTERVAL_MS = 100;
 const RETRY_DELAY_MS = 1_000;
 const HEARTBEAT_INTERVAL_MS = 10_000;
+const PING_INTERVAL_MS = 1_000;
+/** A ping's answer follows the events that were sent before it, so a later one shows that they are as late. */
+const MAX_ANSWER_DELAY_MS = 1_500;
 /** The refusals of a join that a later attempt can pass. */
 const TRANSIENT_CODES = ["overloaded", "unavailable"];
 
 /**
  * @typedef {{code: string, message: string}} Refusal
  * @typedef {{welcome?: {epoch: string, branch: number}, joined?: {cursor: string},
- *   heartbeat?: {cursor?: string, branch?: number, behind?: boolean},
+ *   heartbeat?: {cursor?: string, branch?: number, behind?: boolean, pingId?: number},
  *   events?: {room: string, items: [number, number, string, unknown][]}, gap?: {rooms: string[], reason: string, seq: number},
  *   left?: {room: string, error: Refusal}, reply?: {error: Refusal}}} Frame
  */
@@ -47,13 +50,28 @@ function readFrames(request, signal, handleFrame) {
     lastSentMs = performance.now();
     if (socket.readyState === WebSocket.OPEN) socket.send(JSON.stringify(frame));
   };
-  const sendPingIfDue = () =>
-    performance.now() - lastSentMs > HEARTBEAT_INTERVAL_MS / 2 && sendFrame({ ping: {} });
+  /** Each is the time at which its ping was sent. @type {number[]} */
+  let unansweredPingIds = [];
+  const sendPingIfDue = () => {
+    if (socket.readyState !== WebSocket.OPEN || performance.now() - lastSentMs < PING_INTERVAL_MS) return;
+    // Only a ping with an id makes a gateway measure the delay of its own link.
+    const id = Math.floor(performance.now());
+    unansweredPingIds.push(id);
+    sendFrame({ ping: { id } });
+  };
+  /** @param {number} [pingId] */
+  const isOverdue = (pingId = Infinity) => performance.now() - pingId > MAX_ANSWER_DELAY_MS;
+  /** @param {NonNullable<Frame["heartbeat"]>} heartbeat */
+  const recordHeartbeat = (heartbeat) => {
+    unansweredPingIds = unansweredPingIds.filter((id) => id > (heartbeat.pingId ?? 0));
+    heartbeat.behind ||= isOverdue(heartbeat.pingId ?? unansweredPingIds[0]);
+  };
   return new Promise((resolve, reject) => {
     signal.addEventListener("abort", resolve, { signal: attempt.signal });
     addHealthListener(({ isLive }) => {
       if (!isLive || performance.now() - lastReceivedMs > 2 * HEARTBEAT_INTERVAL_MS) resolve(undefined);
-      else sendPingIfDue();
+      else if (isOverdue(unansweredPingIds[0])) handleFrame({ heartbeat: { behind: true } });
+      sendPingIfDue();
     }, attempt.signal);
     socket.onclose = resolve;
     socket.onopen = () => [{ hello: { version: 2, token: getToken() } }, request].forEach(sendFrame);
@@ -63,6 +81,7 @@ function readFrames(request, signal, handleFrame) {
       sendPingIfDue();
       try {
         const frame = parseJson(data);
+        if (frame.heartbeat) recordHeartbeat(frame.heartbeat);
         if (TRANSIENT_CODES.includes(frame.reply?.error.code)) resolve(undefined);
         else handleFrame(frame);
       } catch (error) {
@@ -152,13 +171,15 @@ export async function showRooms(view, signal) {
       state.replaceChildren(createBadge(text, "warning"), ` Not live since ${formatTime(lastLiveMs)}`);
     state.replaceChildren(createBadge("connecting", "warning"));
     let isJoined = false;
+    let isBehind = false;
     await followRooms(joined, AbortSignal.any([signal, current.signal]), (frame) => {
       isJoined = frame !== null && (isJoined || frame.joined !== undefined);
       if (frame === null) return tail === current && showNotLive("reconnecting");
       unrendered.push(...listRowBuilders(frame));
       unrendered.splice(0, unrendered.length - MAX_ROW_COUNT);
       if (frame.left) leftRooms.push(frame.left.room);
-      if (frame.heartbeat?.behind) return showNotLive("catching up");
+      if (frame.heartbeat) isBehind = frame.heartbeat.behind === true;
+      if (isBehind) return showNotLive("catching up");
       if (!isJoined) return;
       lastLiveMs = Date.now();
       if (frame.events) return;

@@ -214,6 +214,24 @@ test("a tail takes any key, and says which rooms it has lost", async () => {
   await pollTexts(page, "#tail-state").toEqual(["not live in lobby"]);
 });
 
+test.for(["behind", "late"])("a tail is not live while the answers to its probes are %s", async (fault) => {
+  const { openTab, page: firstPage } = await openView("Rooms");
+  let hasFault = false;
+  await firstPage.context().routeWebSocket("**/v1/ws", (socket) => {
+    socket.connectToServer().onMessage((message) => {
+      const { heartbeat } = JSON.parse(String(message));
+      if (!hasFault || heartbeat?.pingId === undefined) socket.send(message);
+      else if (fault === "behind") socket.send(JSON.stringify({ heartbeat: { ...heartbeat, behind: true } }));
+    });
+  });
+  const page = await openTab();
+  await tailRooms(page, ["lobby"]);
+  hasFault = true;
+  await pollTexts(page, "#tail-state").toEqual([expect.stringContaining("catching up")]);
+  hasFault = false;
+  await pollTexts(page, "#tail-state").toEqual(["live"]);
+});
+
 test("seven tabs tail one node, and their other requests are still answered", async () => {
   const { page, openTab, callProcedure } = await openView("Rooms");
   // A status poll that timed out would end its tab's tail, and so free a connection.
