@@ -75,7 +75,10 @@ export class Board {
   private followDriversAndJobs(client: CurlewClient, listener: BoardListener): void {
     for (const unsubscribe of this.unsubscribeFunctions.splice(0)) unsubscribe();
     this.drivers = this.jobs = [];
-    if (this.zones.length === 0) return;
+    if (this.zones.length === 0) {
+      listener.onJobsLoaded();
+      return;
+    }
     const zoneIds = this.zones.map((zone) => zone.id);
     const rooms = zoneIds.map((id) => `zone:${id}`);
     const createQuery = <Row>(name: string): QueryCall<Row[]> => ({ name, args: { zones: zoneIds } });

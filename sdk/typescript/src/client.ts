@@ -30,7 +30,7 @@ import { checkIdentifier, copyValue } from "./values.ts";
 export interface ClientOptions {
   /** The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`. */
   urls: readonly string[];
-  /** A token, or a function that is called at the start, before each expiry and upon `token_expired`. */
+  /** A token, or a function that is called at the start, before each expiry and upon `token_expired` or `invalid_token`. */
   token?: string | TokenProvider | undefined;
   /** The user to whom the client's calls belong. The default is the `sub` claim of its first token. */
   subject?: string | undefined;
@@ -189,8 +189,9 @@ export class CurlewClient {
 
   /** Calls `listener` on each change of `state`, until the returned function is called. */
   onStateChange(listener: (state: ConnectionState) => void): () => void {
-    this.stateListeners.add(listener);
-    return () => this.stateListeners.delete(listener);
+    const entry = (state: ConnectionState) => listener(state);
+    this.stateListeners.add(entry);
+    return () => this.stateListeners.delete(entry);
   }
 
   /** Calls a query. It sees every write and event that this client has seen. Rejects with a `CurlewError`. */
@@ -507,8 +508,8 @@ export class CurlewClient {
   private deliverRecord(seq: number, events: StreamEvent[]): boolean {
     const recipients = new Set<Subscriber>();
     for (const { room, index, name, data } of events) {
-      // The state that `close` saves has the cursor of the last delivered event.
-      if (this.currentState.status === "closed") return false;
+      // With `persistence`, subscriptions outlast `close` by a task, and the state that it saves has the whole record.
+      if (this.currentState.status === "closed" && !this.persistence) return false;
       const cursor = `${this.epoch}-${seq}-${index}${this.branchSuffix}`;
       this.advanceStream({ seq, cursor });
       for (const subscriber of this.rooms.listSubscribers(room)) {

@@ -184,6 +184,8 @@ export class LiveList<Row, Events = AnyEvents> {
     this.reloadTimer.cancel();
     this.freezeTimer.cancel();
     this.enforceLimit();
+    // Duplicates count toward the query's limit.
+    if (rows.length >= this.limit) this.boundary = this.rows.items[this.rows.items.length - 1];
     this.setState({ status: "live", seq });
   }
 

@@ -15,7 +15,7 @@ import {
 } from "react";
 import type { CallOptions, ConnectionState, CurlewClient } from "./client.ts";
 import { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
-import { encodeTaggedJson } from "./stored-value.ts";
+import { encodeComparisonKey } from "./stored-value.ts";
 import type { AnyEvents, MutationCall, QueryCall } from "./typed.ts";
 
 const ClientContext = createContext<CurlewClient | undefined>(undefined);
@@ -64,7 +64,7 @@ export function useLiveList<Row, Events = AnyEvents>(
         onChange: (change, event) => latest.current.onChange?.(change, event),
         onGap: (gap) => latest.current.onGap?.(gap),
       }),
-    [client, encodeTaggedJson(options), ...dependencies],
+    [client, encodeComparisonKey(options), ...dependencies],
   );
   const snapshot = useSyncExternalStore(list.subscribe, list.getSnapshot, list.getSnapshot);
   return useMemo(() => ({ ...snapshot, reload: list.reload }), [snapshot, list]);
@@ -80,7 +80,7 @@ export function useQuery<Result>(call: QueryCall<Result>): QueryState<Result> & 
   const client = useClient();
   const [reloadCount, setReloadCount] = useState(0);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded call stands for `call`.
-  const request = useMemo(() => ({ client, call }), [client, encodeTaggedJson(call), reloadCount]);
+  const request = useMemo(() => ({ client, call }), [client, encodeComparisonKey(call), reloadCount]);
   const [answer, setAnswer] = useState<{ request: object; state: QueryState<Result> }>();
   useEffect(() => {
     let isCurrent = true;

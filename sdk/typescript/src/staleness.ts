@@ -25,7 +25,8 @@ export interface MonitoredList {
 
 /** It pings the node, and takes an answer as proof that the stream was current when that ping was sent. */
 export class StalenessMonitor {
-  private readonly lists = new Set<MonitoredList>();
+  /** One for each call of `watchList`, since several may have one list. */
+  private readonly watches = new Set<{ list: MonitoredList }>();
   private readonly timer = new Timer();
   private readonly unsubscribeFromClient: () => void;
   private staleness: Staleness | undefined = { sinceMs: undefined, reason: "connecting" };
@@ -54,7 +55,8 @@ export class StalenessMonitor {
 
   /** Subscribes to `list`, and reloads it after a failure, until the returned function is called. */
   watchList(list: MonitoredList, listener: () => void): () => void {
-    this.lists.add(list);
+    const watch = { list };
+    this.watches.add(watch);
     const unsubscribe = list.subscribe(() => {
       this.updateStaleness();
       listener();
@@ -62,7 +64,7 @@ export class StalenessMonitor {
     this.updateStaleness();
     return () => {
       unsubscribe();
-      this.lists.delete(list);
+      this.watches.delete(watch);
       // Deferred, so that replacing one list with another does not count as a live moment.
       Promise.resolve().then(() => this.updateStaleness());
     };
@@ -80,7 +82,7 @@ export class StalenessMonitor {
     this.timer.start(PROBE_INTERVAL_MS, () => this.runProbe());
     this.updateStaleness();
     if (this.isStopped) return;
-    for (const list of this.lists) if (list.getSnapshot().status === "failed") list.reload();
+    for (const { list } of this.watches) if (list.getSnapshot().status === "failed") list.reload();
     this.sendProbe();
   }
 
@@ -117,7 +119,7 @@ export class StalenessMonitor {
     if (state.status === "reconnecting") return state.reason;
     if (state.status === "connecting") return "connecting";
     if (this.isBehind) return "catching up";
-    const snapshots = [...this.lists].map((list) => list.getSnapshot());
+    const snapshots = [...this.watches].map(({ list }) => list.getSnapshot());
     const failed = snapshots.find(({ status }) => status === "failed");
     if (failed) return describeError(failed.error);
     return snapshots.find(({ status }) => status !== "live")?.status;

@@ -25,6 +25,9 @@ const VERIFICATION_DELAY_MS = 50;
 
 type Subject = SavedState["subject"];
 
+/** The store that was last opened for each storage and key in this process, until it gets a client. */
+const unclaimedStoresByStorage = new WeakMap<KeyValueStorage, Map<string, ClientStore>>();
+
 function describeMutations(mutations: StoredMutation[]): string {
   return mutations.map(({ id, body }) => `${id} ${body.firstSend?.firstSentMs}`).join();
 }
@@ -76,7 +79,8 @@ function replaceMutations(
 
 /** What earlier clients saved under one key, and where one new client saves. */
 export class ClientStore<AppState = unknown> {
-  private readonly owner = createSessionId();
+  private owner = createSessionId();
+  private readonly unclaimedStores: Map<string, ClientStore>;
   private readonly sharedKey: SharedKey<StoredValue>;
   private loadedState: SavedState = { rooms: [], mutations: [] };
   private registration: Promise<() => void> | undefined;
@@ -95,7 +99,12 @@ export class ClientStore<AppState = unknown> {
   /** For the client only. The latest takeover of its mutations that a write has found. */
   takeover: Takeover | undefined;
 
-  private constructor(storage: KeyValueStorage, key: string) {
+  private constructor(
+    storage: KeyValueStorage,
+    private readonly key: string,
+  ) {
+    this.unclaimedStores = unclaimedStoresByStorage.get(storage) ?? new Map();
+    unclaimedStoresByStorage.set(storage, this.unclaimedStores);
     this.sharedKey = new SharedKey(storage, key, createValueFormat(key));
   }
 
@@ -106,12 +115,13 @@ export class ClientStore<AppState = unknown> {
   ): Promise<ClientStore<AppState>> {
     const store = new ClientStore<AppState>(storage, key);
     await store.loadState();
+    store.unclaimedStores.set(key, store);
     return store;
   }
 
   /** Deletes the mutations, the cursor and the application's state of `key`. Close its clients first. */
   static async remove(storage: KeyValueStorage, key: string): Promise<void> {
-    const { sharedKey } = new ClientStore(storage, key);
+    const { sharedKey, unclaimedStores } = new ClientStore(storage, key);
     await sharedKey.waitForFinalWrites();
     await sharedKey.updateValue(({ takeovers = [], evictedTakeoverCount = 0 }) => ({
       rooms: [],
@@ -119,6 +129,7 @@ export class ClientStore<AppState = unknown> {
       takeovers,
       evictedTakeoverCount,
     }));
+    unclaimedStores.delete(key);
   }
 
   /** What `captureState` returned for the last save, or `undefined` at the first start. */
@@ -134,6 +145,9 @@ export class ClientStore<AppState = unknown> {
   /** For the client only. A second client would start from an outdated state. */
   claimState(): SavedState {
     if (this.registration) throw new Error("a ClientStore serves one client: call ClientStore.open again");
+    const lastStore = this.unclaimedStores.get(this.key);
+    if (lastStore === this) this.unclaimedStores.delete(this.key);
+    else if (lastStore) this.takeOwnership(lastStore);
     this.registration = this.sharedKey.registerOwner(this.owner);
     return this.loadedState;
   }
@@ -219,6 +233,18 @@ export class ClientStore<AppState = unknown> {
     this.loadedState.mutations = this.claimMutations(this.loadedState.mutations, adoptions);
   }
 
+  /** Becomes the owner of the mutations that `laterStore`, which may never get a client, took over when it was opened. */
+  private takeOwnership(laterStore: ClientStore): void {
+    const { owner, writtenMutations, lastWrittenId, lastSendableId, seenTakeoverCount } = laterStore;
+    const { mutations, subject } = laterStore.loadedState;
+    if (mutations.length === 0 || subject !== this.loadedState.subject) return;
+    Object.assign(this, { owner, writtenMutations, lastWrittenId, lastSendableId, seenTakeoverCount });
+    this.loadedState.mutations = mutations;
+    Object.assign(laterStore, { owner: createSessionId(), writtenMutations: "" });
+    laterStore.loadedState.mutations = [];
+    laterStore.lastWrittenId = laterStore.lastSendableId = 0;
+  }
+
   private recordWrite(ownMutations: StoredMutation[]): void {
     this.writtenMutations = describeMutations(ownMutations);
     for (const mutation of ownMutations) {
@@ -261,8 +287,12 @@ export class ClientStore<AppState = unknown> {
     );
     if (candidates.length === 0) return [];
     const runningOwners = new Set<string | undefined>(await this.sharedKey.listRunningOwners());
+    const unclaimedStore = this.unclaimedStores.get(this.key);
     const mayHaveEnded = (owner: string | undefined) =>
-      !runningOwners.has(owner) && (this.sharedKey.hasGlobalLocks || this.earlierOwners.has(owner));
+      !runningOwners.has(owner) &&
+      (this.sharedKey.hasGlobalLocks ||
+        this.earlierOwners.has(owner) ||
+        (owner !== undefined && owner === unclaimedStore?.owner));
     return candidates.filter(({ owner, isReleased }) => isReleased || mayHaveEnded(owner));
   }
 

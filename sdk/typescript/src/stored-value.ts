@@ -95,8 +95,15 @@ function untagValue(_key: string, value: unknown): unknown {
 }
 
 /** Returns a text that differs for any two values that a call or the saved state can hold. */
-export function encodeTaggedJson(value: object): string {
+function encodeTaggedJson(value: object): string {
   return JSON.stringify(value, tagValue);
+}
+
+/** As `encodeTaggedJson`, and also tells `NaN` and the infinities from `null`, as which they are saved. */
+export function encodeComparisonKey(value: object): string {
+  return JSON.stringify(value, function (this: Record<string, unknown>, key: string, item: unknown) {
+    return typeof item === "number" && !Number.isFinite(item) ? String(item) : tagValue.call(this, key, item);
+  });
 }
 
 /** A write waits for other clients' updates, and the application's state must not change meanwhile. */

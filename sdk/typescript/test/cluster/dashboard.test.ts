@@ -142,6 +142,26 @@ test("a gap notice reloads the board, and stored markup is shown as text", async
   expect(pageErrors).toEqual([]);
 });
 
+test("the feed is emptied when a reload finds no zones", async () => {
+  let removeZones: (() => void) | undefined;
+  const { page } = await openDashboard((page) => {
+    let hasZones = true;
+    return page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+      removeZones = () => {
+        hasZones = false;
+        socket.send(JSON.stringify({ gap: { rooms: ["zoneList"], reason: "history_expired", seq: 1 } }));
+      };
+      socket.connectToServer().onMessage((message) => {
+        const frame = JSON.parse(message as string);
+        if (!hasZones && frame.joined?.result) frame.joined.result = [];
+        socket.send(JSON.stringify(frame));
+      });
+    });
+  });
+  removeZones?.();
+  await pollTexts(page, "#feed li").toEqual([]);
+});
+
 test("the board shows a bulk load, and follows a restarted demo", async () => {
   const { demo, page, url } = await openDashboard();
   const courierCount = Number(await page.locator("#courier-count").innerText());

@@ -36,6 +36,10 @@ function Orders({ rooms }: { rooms: string }) {
   return null;
 }
 
+function QueryStatus({ shop }: { shop: number | null }) {
+  return useQuery({ name: "listOrders", args: { shop } }).status;
+}
+
 async function waitForTexts(...texts: string[]): Promise<void> {
   for (const text of texts) await screen.findByText(text, undefined, WAIT_OPTIONS);
 }
@@ -50,6 +54,15 @@ test("a list whose query has a bigint argument follows its other options", async
   await vi.waitFor(() => expect(listJoinedRooms()).toContain("shop:1"), WAIT_OPTIONS);
   rerender(createPage("shop:2"));
   await vi.waitFor(() => expect(listJoinedRooms()).toContain("shop:2"), WAIT_OPTIONS);
+});
+
+test("a query runs again when an argument changes from null to NaN", async () => {
+  const { client } = await startOrderCluster(1);
+  const query = vi.spyOn(client, "query");
+  const createPage = (shop: number | null) =>
+    createElement(CurlewProvider, { client }, createElement(QueryStatus, { shop }));
+  render(createPage(null)).rerender(createPage(Number.NaN));
+  expect(query.mock.calls).toMatchObject([[{ args: { shop: null } }], [{ args: { shop: Number.NaN } }]]);
 });
 
 test("a component follows its list, its props, its mutations and the connection", async () => {

@@ -234,3 +234,10 @@ test("a query that returns two rows with one key fails the list", async () => {
   ]);
   expect(String(list.getSnapshot().error)).toContain("several rows with the same primaryKey");
 });
+
+test("a row that several rooms share counts toward the query's limit for each", async () => {
+  const { list, answerJoin, deliverChange } = await openList({ rooms: ["a", "b"], limit: 3 });
+  await answerJoin(1, [{ id: 1 }, { id: 1 }, { id: 2 }]);
+  deliverChange(2, { id: 9 });
+  expect(list.getSnapshot().rows).toEqual([{ id: 1 }, { id: 2 }]);
+});

@@ -3,7 +3,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import { ClientStore, type PersistenceOptions } from "../../src/index.ts";
-import { CLUSTER_TIME_MS, createPosition, type FakeSocket, type Harness, settleCall } from "./harness.ts";
+import { CLUSTER_TIME_MS, createPosition, type FakeSocket, Harness, settleCall } from "./harness.ts";
 import { createToken, startClient, TestStorage } from "./saved-state.ts";
 
 const POLL_MS = 1_100;
@@ -327,4 +327,75 @@ test.fails("known issue: a mutation keeps the time of its first send if the stor
   const socket = await (await startAnn(olderStorage)).acceptConnection({ subject: "ann", timeMs });
   frames.push(...(await commitMutations(socket)));
   expect(new Set(frames.map(({ firstSentMs }) => firstSentMs)).size).toBe(1);
+});
+
+test("a client that closes inside a record saves the whole record", async () => {
+  const storage = new TestStorage();
+  const [stagedNames, appliedNames]: [string[], string[]] = [[], []];
+  const harness = await startAnn(storage, {
+    captureState: () => appliedNames,
+    subscriptions: [
+      {
+        rooms: "feed",
+        onEvent({ name }) {
+          stagedNames.push(name);
+          harness.client.close();
+        },
+        onRecordEnd: () => appliedNames.push(...stagedNames.splice(0)),
+      },
+    ],
+  });
+  const socket = await connectAnn(harness);
+  socket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+  socket.deliverFrame({
+    events: {
+      room: "feed",
+      items: [
+        [2, 0, "first", null],
+        [2, 1, "second", null],
+        [3, 0, "later", null],
+      ],
+    },
+  });
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await readAppState(storage)).toEqual(["first", "second"]);
+  const nextSocket = await connectAnn(await startAnn(storage, { subscriptions: [{ rooms: "feed" }] }));
+  expect(nextSocket.takeFrames("resume")).toMatchObject([{ cursor: "e1-2-1" }]);
+});
+
+function startAnnWithStore(store: ClientStore): Harness {
+  return new Harness({ token: createToken("ann"), persistence: { store } });
+}
+
+async function commitNames(harness: Harness): Promise<string[]> {
+  return (await commitMutations(await connectAnn(harness))).map(({ name }) => name);
+}
+
+test.for([0, 1, 2])("store %i of three gives the saved mutations to the first client", async (index) => {
+  const storage = new TestStorage();
+  await saveAndClose(await startAnn(storage), "saved");
+  const stores = await Promise.all([0, 1, 2].map(() => ClientStore.open(storage, "key")));
+  const harness = startAnnWithStore(stores.splice(index, 1)[0] as ClientStore);
+  settleCall(harness.client.mutate("own"));
+  expect(await commitNames(harness)).toEqual(["saved", "own"]);
+  for (const store of stores) {
+    const laterHarness = startAnnWithStore(store);
+    settleCall(laterHarness.client.mutate("later"));
+    expect(await commitNames(laterHarness)).toEqual(["later"]);
+  }
+});
+
+test("a client recovers the mutations that a store without a client was taking over at its start", async () => {
+  const storage = new TestStorage();
+  await saveAndClose(await startAnn(storage), "saved");
+  const store = await ClientStore.open(storage, "key");
+  vi.spyOn(storage, "setItem").mockImplementationOnce(async (_key, text) => {
+    await new Promise((resolve) => setTimeout(resolve, 20));
+    storage.text = text;
+  });
+  ClientStore.open(storage, "key");
+  await vi.advanceTimersByTimeAsync(10);
+  const harness = startAnnWithStore(store);
+  await vi.advanceTimersByTimeAsync(2 * POLL_MS);
+  expect(await commitNames(harness)).toEqual(["saved"]);
 });

@@ -124,3 +124,23 @@ test("a move is reported only if the next node does not resume the rooms", async
     );
   }
 });
+
+test("a list and a state listener that two views share stay registered until both have stopped", async () => {
+  const { harness, reports, monitor } = createMonitor();
+  const stateListener = vi.fn();
+  harness.client.onStateChange(stateListener);
+  harness.client.onStateChange(stateListener)();
+  const socket = await harness.acceptConnection();
+  const list = new LiveList(harness.client, { rooms: "shop", query: { name: "list" }, table: "orders" });
+  const stopWatching = monitor.watchList(list, () => {});
+  monitor.watchList(list, () => {})();
+  socket.refuseRequest(socket.takeFrames("join")[0]?.id as number, "paused");
+  await vi.advanceTimersByTimeAsync(0);
+  expect(reports.at(-1)?.reason).toContain("paused");
+  await vi.advanceTimersByTimeAsync(1_000);
+  expect(socket.takeFrames("join")).toHaveLength(1);
+  stopWatching();
+  await vi.advanceTimersByTimeAsync(0);
+  expect(reports.at(-1)).toBeUndefined();
+  expect(stateListener).toHaveBeenCalledOnce();
+});
