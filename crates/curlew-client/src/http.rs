@@ -1,13 +1,13 @@
 //! Calls, status and administrative requests over HTTP, with retries on other nodes.
 
 use std::error::Error;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
-use curlew_protocol::http::CallResponse;
+use curlew_protocol::http::{CallResponse, ClockReading, SENT_TIME_HEADER, SentTimeRefusal};
 use curlew_protocol::link::NodeStatus;
 use curlew_types::limits::{CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{CallError, Cursor, ErrorOutcome, Payload, SystemCode};
@@ -91,6 +91,10 @@ pub struct HttpClient {
     endpoint_index: Arc<AtomicUsize>,
     /// Whether retries stay on that endpoint.
     is_pinned: bool,
+    /// The gateway's clock less this host's, from the last refusal of a send time.
+    clock_offset_ms: Arc<AtomicI64>,
+    /// What `MAX_TIMEOUT` counts from, if not from the start of each request.
+    retry_start: Option<ClockReading>,
 }
 
 struct Request<'a> {
@@ -136,6 +140,8 @@ impl HttpClient {
             timeout: DEFAULT_TIMEOUT,
             endpoint_index: Arc::default(),
             is_pinned: false,
+            clock_offset_ms: Arc::default(),
+            retry_start: None,
         })
     }
 
@@ -162,6 +168,13 @@ impl HttpClient {
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(MAX_TIMEOUT), ..self }
+    }
+
+    /// For the repetition of a call whose key had no outcome at `retry_start`. No attempt is sent over 5 min after that
+    /// time, since the outcome may have expired. The call then ends with `outcome_unknown`.
+    #[must_use]
+    pub fn with_retry_start(self, retry_start: ClockReading) -> Self {
+        Self { retry_start: Some(retry_start), ..self }
     }
 
     /// Returns the endpoints.
@@ -267,7 +280,8 @@ impl HttpClient {
             attempt_timeout: STATUS_TIMEOUT,
             is_idempotent: true,
         };
-        let response = self.send_attempt(index, &request, request.attempt_timeout).await?;
+        let response =
+            self.send_attempt(index, &request, ClockReading::now(), request.attempt_timeout).await?;
         decode_response(&self.endpoints.urls()[index], response)
     }
 
@@ -302,6 +316,15 @@ impl HttpClient {
         }
     }
 
+    /// Adopts the gateway's clock if `error` refuses a send time, and returns whether it does.
+    fn correct_clock(&self, error: &CallError) -> bool {
+        let data = error.data.as_ref().filter(|_| error.system_code() == Some(SystemCode::Unavailable));
+        let Some(Ok(SentTimeRefusal { gateway_time_ms })) = data.map(Payload::to_value) else { return false };
+        let offset_ms = gateway_time_ms.wrapping_sub(ClockReading::now().get_unix_time_ms()).cast_signed();
+        self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+        true
+    }
+
     /// Tries the endpoints in turn until the timeout, but only once each if none can be reached.
     async fn send_with_retries(&self, request: &Request<'_>) -> Result<Response, HttpError> {
         let (start, upload_time) = (Instant::now(), request.estimate_upload_time());
@@ -312,9 +335,18 @@ impl HttpClient {
         // The last result from a node that was reached says more than a refused connection does.
         let mut last_failure = None;
         let mut budget = RetryBudget::default();
+        let retry_start = self.retry_start.unwrap_or_else(ClockReading::now);
         loop {
+            // The process may have been paused. If that happens after this check, the gateway refuses `sent_at`.
+            let sent_at = ClockReading::now();
             let timeout = request.attempt_timeout.min(deadline.saturating_duration_since(Instant::now()));
-            let mut result = self.send_attempt(index, request, timeout).await;
+            if sent_at.duration_since(retry_start) >= MAX_TIMEOUT || (timeout.is_zero() && attempt_count > 0)
+            {
+                let reason = format!("the request is over {MAX_TIMEOUT:?} old, so it is not sent again");
+                let error = HttpError::NoResponse { url: self.get_current_url().to_string(), reason };
+                return report_failure(last_failure.unwrap_or(Err(error)), may_have_run);
+            }
+            let mut result = self.send_attempt(index, request, sent_at, timeout).await;
             // A gateway says `unknown` for the call's other attempts, which `may_have_run` covers.
             if let Ok(Response::Failure(error, None)) = &mut result
                 && error.is_admission_refusal()
@@ -322,11 +354,13 @@ impl HttpClient {
                 error.outcome = ErrorOutcome::NotExecuted;
             }
             let is_unreachable = matches!(result, Err(HttpError::Unreachable { .. }));
+            let mut is_clock_corrected = false;
             let is_transient = match &result {
                 Ok(Response::Success(_) | Response::Failure(_, Some(_))) => return result,
                 Ok(Response::Failure(error, None)) => {
                     may_have_run |= error.outcome == ErrorOutcome::Unknown;
                     self.replace_early_token(error);
+                    is_clock_corrected = self.correct_clock(error);
                     is_transient(error)
                 }
                 Err(_) => {
@@ -350,15 +384,11 @@ impl HttpClient {
                 || Instant::now() + delay >= deadline
                 || start.elapsed() + delay + upload_time >= MAX_TIMEOUT
             {
-                return match failure {
-                    Ok(Response::Failure(error, _)) => {
-                        Ok(Response::Failure(report_unstored(error, may_have_run), None))
-                    }
-                    failure => failure,
-                };
+                return report_failure(failure, may_have_run);
             }
             last_failure = Some(failure);
-            if !self.is_pinned {
+            // The next gateway may have another clock.
+            if !self.is_pinned && !is_clock_corrected {
                 index = (index + 1) % endpoint_count;
             }
             self.endpoint_index.store(index, Ordering::Relaxed);
@@ -370,13 +400,17 @@ impl HttpClient {
         &self,
         index: usize,
         request: &Request<'_>,
+        sent_at: ClockReading,
         timeout: Duration,
     ) -> Result<Response, HttpError> {
         let base_url = &self.endpoints.urls()[index];
         let client = if is_loopback(base_url) { &self.direct_client } else { &self.proxied_client };
+        let sent_ms =
+            sent_at.get_unix_time_ms().wrapping_add_signed(self.clock_offset_ms.load(Ordering::Relaxed));
         let mut builder = client
             .request(request.method.clone(), self.endpoints.build_url(index, request.path))
             .headers(request.headers.clone())
+            .header(SENT_TIME_HEADER, sent_ms)
             .header(CONTENT_TYPE, "application/json")
             .body(request.body.clone());
         if let Some(authorization) = &*self.authorization.read().expect("no holder of the lock panics") {
@@ -414,6 +448,14 @@ impl HttpClient {
                 reason: format!("status {status} without an error body"),
             }),
         }
+    }
+}
+
+/// Returns the result of a request that is not retried after `failure`.
+fn report_failure(failure: Result<Response, HttpError>, may_have_run: bool) -> Result<Response, HttpError> {
+    match failure {
+        Ok(Response::Failure(error, _)) => Ok(Response::Failure(report_unstored(error, may_have_run), None)),
+        failure => failure,
     }
 }
 

@@ -52,6 +52,9 @@ pub struct GatewayConfig {
     pub hello_timeout: Duration,
     /// How long the gateway waits for an HTTP request's head, and again for its body.
     pub request_read_timeout: Duration,
+    /// The time without a transfer on an HTTP connection that shows a pause of the gateway, after which the connection's
+    /// calls and admin requests are refused. It must exceed `request_read_timeout` and `stall_timeout`.
+    pub max_transfer_gap: Duration,
     /// How long a connection's socket may accept no bytes before it is disconnected.
     pub stall_timeout: Duration,
     /// The longest period over which a draining gateway sends its connections away.
@@ -109,6 +112,7 @@ impl GatewayConfig {
             heartbeat_interval: Duration::from_secs(10),
             hello_timeout: Duration::from_secs(10),
             request_read_timeout: Duration::from_secs(30),
+            max_transfer_gap: Duration::from_secs(40),
             stall_timeout: Duration::from_secs(30),
             max_drain_spread: Duration::from_secs(10),
             min_connection_surplus: 32,

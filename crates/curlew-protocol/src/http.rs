@@ -1,9 +1,54 @@
-//! The response body of `POST /v1/call/NAME`, which is also the body of every other HTTP error.
+//! The response body of `POST /v1/call/NAME`, which is also the body of every other HTTP error, and the age of a request.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use curlew_types::{CallResult, Cursor, Payload, Seq, inline};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::ErrorBody;
+
+/// The optional header with an attempt's send time, in Unix milliseconds on the gateway's clock.
+pub const SENT_TIME_HEADER: &str = "Curlew-Sent-Ms";
+
+/// The `data` of the `unavailable` error that refuses a [`SENT_TIME_HEADER`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct SentTimeRefusal {
+    /// The gateway's Unix time, with which the caller corrects its clock.
+    pub gateway_time_ms: u64,
+}
+
+/// A time on both clocks. The monotonic one stands still while its machine is suspended, and the wall clock can be set back.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// The monotonic clock.
+    pub monotonic: Instant,
+    /// The wall clock.
+    pub wall: SystemTime,
+}
+
+impl ClockReading {
+    /// Reads the clocks.
+    pub fn now() -> Self {
+        Self { monotonic: Instant::now(), wall: SystemTime::now() }
+    }
+
+    /// Returns the time since `earlier` on the clock that has advanced more.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        let wall_duration = self.wall.duration_since(earlier.wall).unwrap_or_default();
+        self.monotonic.duration_since(earlier.monotonic).max(wall_duration)
+    }
+
+    /// Returns the time since this reading.
+    pub fn elapsed(self) -> Duration {
+        Self::now().duration_since(self)
+    }
+
+    /// Returns the wall clock's Unix time.
+    pub fn get_unix_time_ms(self) -> u64 {
+        self.wall.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    }
+}
 
 /// A call's result or error. [`Encoding::Json`](crate::Encoding::Json) encodes and decodes it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

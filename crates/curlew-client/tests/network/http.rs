@@ -7,7 +7,7 @@ use curlew_client::{CallOptions, Endpoints, HttpClient, HttpError, Reply};
 use curlew_launcher::ReservedPort;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::http::CallResponse;
+use curlew_protocol::http::{CallResponse, ClockReading, SentTimeRefusal};
 use curlew_types::{CallError, Cursor, Epoch, ErrorOutcome, Payload, Seq, SystemCode};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -23,9 +23,15 @@ enum Behaviour {
     Shed(u64),
     /// Answers with status 401 and the outcome `unknown`.
     RefuseRetry,
+    /// Has a clock that is ahead by these milliseconds, and succeeds if the send time is within a minute of it.
+    CheckSentTime(i64),
     DropConnection,
     /// Answers nothing, like a paused process.
     Freeze,
+}
+
+fn read_clock_ms(offset_ms: i64) -> u64 {
+    ClockReading::now().get_unix_time_ms().saturating_add_signed(offset_ms)
 }
 
 fn format_response(behaviour: Behaviour) -> Vec<u8> {
@@ -41,6 +47,11 @@ fn format_response(behaviour: Behaviour) -> Vec<u8> {
         }
         Behaviour::RefuseRetry => {
             (Err(CallError::system(SystemCode::TokenExpired, "scripted").into_unknown()), None)
+        }
+        Behaviour::CheckSentTime(offset_ms) => {
+            let data =
+                Payload::from_value(&SentTimeRefusal { gateway_time_ms: read_clock_ms(offset_ms) }).ok();
+            (Err(CallError { data, ..CallError::system(SystemCode::Unavailable, "scripted") }), None)
         }
         Behaviour::DropConnection | Behaviour::Freeze => return Vec::new(),
     };
@@ -70,8 +81,19 @@ async fn start_servers(behaviours: &[Behaviour]) -> (HttpClient, Arc<Mutex<Vec<S
                     continue;
                 }
                 stream.read_until(b'}', &mut request).await.unwrap();
+                let lines = str::from_utf8(&request).unwrap().lines();
+                let sent_ms =
+                    lines.clone().find_map(|line| line.strip_prefix("curlew-sent-ms: ")?.parse().ok());
+                let behaviour = match behaviour {
+                    Behaviour::CheckSentTime(offset_ms)
+                        if read_clock_ms(offset_ms).abs_diff(sent_ms.unwrap()) < 60_000 =>
+                    {
+                        Behaviour::Succeed
+                    }
+                    _ => behaviour,
+                };
                 let lines =
-                    str::from_utf8(&request).unwrap().lines().filter(|line| !line.starts_with("host:"));
+                    lines.filter(|line| !line.starts_with("host:") && !line.starts_with("curlew-sent-ms:"));
                 requests.lock().unwrap().push(lines.collect::<Vec<_>>().join("\n"));
                 stream.write_all(&format_response(behaviour)).await.unwrap();
             }
@@ -129,6 +151,35 @@ async fn overload_is_not_executed_only_if_the_client_made_the_key() {
         let options = CallOptions { idempotency_key: key, after: None };
         let reply = client.call("add", &Payload::EMPTY_OBJECT, &options).await.unwrap();
         assert_eq!(reply.result.unwrap_err().outcome, expected);
+    }
+}
+
+#[tokio::test]
+async fn clock_skew_costs_one_attempt_even_after_a_lost_response() {
+    for offset_ms in [-3_600_000, 3_600_000] {
+        let servers = [Behaviour::CheckSentTime(offset_ms), Behaviour::CheckSentTime(-offset_ms)];
+        let (reply, requests) = call_procedure(&[Behaviour::DropConnection, servers[0], servers[1]]).await;
+        assert_eq!((reply.result, requests.len()), (Ok(Payload::NULL), 3));
+        let (client, requests) = start_servers(&servers).await;
+        for _ in 0..2 {
+            client.send_admin::<serde_json::Value>(&AdminRequest::Recover {}).await.unwrap();
+        }
+        assert_eq!(requests.lock().unwrap().len(), 3);
+    }
+}
+
+#[tokio::test]
+async fn no_attempt_is_sent_once_the_outcome_may_have_expired() {
+    // The first call is too old from its start, and the second becomes so during its backoff.
+    for (age_s, max_request_count) in [(300, 0), (299, 1)] {
+        let (client, requests) = start_servers(&[Behaviour::Shed(1_200), Behaviour::Succeed]).await;
+        // Only the wall clock advances while a machine is suspended.
+        let mut retry_start = ClockReading::now();
+        retry_start.wall -= Duration::from_secs(age_s);
+        let options = CallOptions { idempotency_key: Some("key".to_owned()), after: None };
+        let reply = client.with_retry_start(retry_start).call("add", &Payload::EMPTY_OBJECT, &options).await;
+        assert_eq!(reply.unwrap().result.unwrap_err().outcome, ErrorOutcome::Unknown);
+        assert!(requests.lock().unwrap().len() <= max_request_count);
     }
 }
 

@@ -7,17 +7,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
+use curlew_protocol::http::ClockReading;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
 use super::http_stream::{HttpStream, set_socket_options};
+use super::input_age::InputAge;
 use super::log_stream::{create_response_body, is_followed_log};
 use super::mailbox::{NewConnection, ShardMessage};
 use super::routes::{Routed, Router};
@@ -29,6 +32,8 @@ use crate::DescriptorRange;
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay after a failed accept. The cause, such as a lack of descriptors, would fail the next one too.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The time between two checks that find the accept queue empty.
+const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The size of a request's line and headers.
 const MAX_HEAD_BYTES: usize = 128 << 10;
 
@@ -62,16 +67,25 @@ pub(super) async fn serve(
     let lasting_descriptors = DescriptorRange { end: descriptors.end.saturating_sub(spare_permit_count) };
     let mut tasks = JoinSet::new();
     let mut accepted_count = 0usize;
+    let mut queue_checks = interval(QUEUE_CHECK_INTERVAL);
+    queue_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut queue_empty_at = ClockReading::now();
     let deadline = loop {
+        let now = ClockReading::now();
+        if now.duration_since(queue_empty_at) >= QUEUE_CHECK_INTERVAL && is_accept_queue_empty(&listener) {
+            queue_empty_at = now;
+        }
         let (stream, address, permit) = tokio::select! {
             accepted = accept_connection(&listener, &permits, descriptors) => accepted,
             Some(_) = tasks.join_next() => continue,
+            _ = queue_checks.tick() => continue,
             deadline = wait_for_stop(&mut lifecycle) => break deadline,
         };
         accepted_count = accepted_count.wrapping_add(1);
         let client = Client {
             shard_index: accepted_count,
             address,
+            opened_after: queue_empty_at,
             is_spare: permits.available_permits() < spare_permit_count
                 || !lasting_descriptors.contains(&stream),
         };
@@ -93,6 +107,11 @@ pub(super) async fn serve(
     if timeout_at(deadline.into(), async { while tasks.join_next().await.is_some() {} }).await.is_err() {
         tasks.shutdown().await;
     }
+}
+
+/// Asks the kernel, because the runtime's record of the listener's readiness can be from before a pause.
+fn is_accept_queue_empty(listener: &TcpListener) -> bool {
+    poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
 }
 
 async fn accept_connection(
@@ -132,6 +151,8 @@ pub(super) struct Client {
     /// Taken modulo the number of shards.
     pub shard_index: usize,
     pub address: IpAddr,
+    /// A time at which the connection was not yet in the accept queue.
+    opened_after: ClockReading,
     /// Whether the gateway is too full to keep the connection open.
     pub is_spare: bool,
 }
@@ -166,10 +187,11 @@ async fn serve_connection(
     let (handover_sender, mut handover_receiver) = mpsc::channel(1);
     let (router, handover_sender, stream_lifecycle) = (&*router, &handover_sender, &lifecycle.clone());
     let is_response_endless = &AtomicBool::new(false);
-    let stream = HttpStream::new(stream, router.stall_timeout, is_response_endless);
+    let input_age = &Arc::new(InputAge::new(client.opened_after, router.max_transfer_gap));
+    let stream = HttpStream::new(stream, router.stall_timeout, is_response_endless, input_age);
     let service = service_fn(move |request| {
         Box::pin(async move {
-            match router.route(request, client).await {
+            match router.route(request, client, input_age).await {
                 Routed::Response(response) => {
                     is_response_endless.store(is_followed_log(&response), Ordering::Relaxed);
                     Ok::<_, Infallible>(create_response_body(response, stream_lifecycle))

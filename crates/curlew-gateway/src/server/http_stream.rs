@@ -10,6 +10,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use super::input_age::InputAge;
+
 /// Sets the options of an accepted socket.
 pub(super) fn set_socket_options(stream: &TcpStream) -> io::Result<()> {
     // By default a socket is writable only once a third of its buffer of some MiB is free, so a slow reader
@@ -31,11 +33,17 @@ pub(super) struct HttpStream<'a, Stream> {
     /// Whether the response has no end, so that only the end of the input shows that its client has left.
     /// Any other response is also written to a client that has closed its sending half.
     is_response_endless: &'a AtomicBool,
+    input_age: &'a InputAge,
 }
 
 impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
-    pub fn new(inner: Stream, stall_timeout: Duration, is_response_endless: &'a AtomicBool) -> Self {
-        Self { inner, stall_timeout, stall_timer: None, is_response_endless }
+    pub fn new(
+        inner: Stream,
+        stall_timeout: Duration,
+        is_response_endless: &'a AtomicBool,
+        input_age: &'a InputAge,
+    ) -> Self {
+        Self { inner, stall_timeout, stall_timer: None, is_response_endless, input_age }
     }
 
     /// Returns whether the last write was blocked.
@@ -65,7 +73,7 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for HttpStream<'_, Stream> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_read(context, buffer)
+        Pin::new(&mut self.inner).poll_read(context, buffer).map_ok(|()| self.input_age.record_transfer())
     }
 }
 
@@ -79,6 +87,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> AsyncWrite for HttpStream<'_, Strea
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.input_age.record_transfer();
         self.poll_with_timeout(context, |inner, context| inner.poll_write_vectored(context, slices))
     }
 

@@ -13,6 +13,7 @@ use curlew_types::{Auth, CallError, CallResult, Cursor};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::input_age::InputAge;
 use super::socket::ClientSocket;
 use super::write_batch::WriteBatch;
 use crate::core::{ConnectionId, EventStreamRequest, LinkId};
@@ -39,7 +40,7 @@ pub(super) type AdminResponder = oneshot::Sender<Result<String, CallError>>;
 
 pub(super) enum ShardMessage {
     Connection(NewConnection),
-    Call(Call, CallResponder),
+    Call(Call, Arc<InputAge>, CallResponder),
     Admin(Arc<Auth>, AdminRequest, AdminResponder),
     CheckRevocation(Arc<Auth>, AdminResponder),
     Status(oneshot::Sender<NodeStatus>),

@@ -8,6 +8,7 @@ mod body;
 mod console;
 mod cpu_budget;
 mod http_stream;
+mod input_age;
 mod links;
 mod log_stream;
 mod mailbox;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
+use curlew_protocol::http::{SENT_TIME_HEADER, SentTimeRefusal};
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{
@@ -19,6 +20,7 @@ use tokio::sync::Semaphore;
 use super::accept::Client;
 use super::body::{BodyReader, IncomingBody, reserve_response};
 use super::console;
+use super::input_age::InputAge;
 use super::log_stream::open_log_stream;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
@@ -44,6 +46,10 @@ const MAX_REVOCATION_CHECKS: usize = 8;
 const REVOCATION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long `/v1/status` waits for the check of its token. The command line waits 2 s for the response.
 const STATUS_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How far a request's send time may be behind and ahead of the gateway's clock. Together they are half of
+/// `IDEMPOTENCY_WINDOW_MS`, and a caller has the other half for its retries.
+const MAX_SENT_TIME_LAG_MS: u64 = 4 * 60_000;
+const MAX_SENT_TIME_LEAD_MS: u64 = 60_000;
 
 pub(super) enum Routed {
     Response(Response<Bytes>),
@@ -54,6 +60,7 @@ pub(super) enum Routed {
 pub(super) struct Router {
     pub read_timeout: Duration,
     pub stall_timeout: Duration,
+    pub max_transfer_gap: Duration,
     mailboxes: Vec<Arc<Mailbox>>,
     tokens: TokenVerifier,
     token_workers: TokenWorkers,
@@ -71,6 +78,7 @@ impl Router {
         Self {
             read_timeout: config.request_read_timeout,
             stall_timeout: config.stall_timeout,
+            max_transfer_gap: config.max_transfer_gap,
             response_pool: InputPool::new(config.queue_bytes),
             mailboxes,
             exporter: Exporter::register(&config.metrics),
@@ -87,7 +95,12 @@ impl Router {
         &self.mailboxes[client.shard_index % self.mailboxes.len()]
     }
 
-    pub async fn route(&self, request: Request<Incoming>, client: Client) -> Routed {
+    pub async fn route(
+        &self,
+        request: Request<Incoming>,
+        client: Client,
+        input_age: &Arc<InputAge>,
+    ) -> Routed {
         let (head, incoming) = request.into_parts();
         let mut body = IncomingBody::new(incoming);
         let mut routed = match cors::check_origin(&self.allowed_origins, &head.headers) {
@@ -96,7 +109,8 @@ impl Router {
                 Routed::Response(cors::create_preflight_response(origin))
             }
             Ok(origin) => {
-                let mut routed = self.dispatch_request(Request::from_parts(head, &mut body), client).await;
+                let mut routed =
+                    self.dispatch_request(Request::from_parts(head, &mut body), client, input_age).await;
                 if let (Routed::Response(response), Some(origin)) = (&mut routed, origin) {
                     cors::allow_origin(response.headers_mut(), origin);
                 }
@@ -107,23 +121,30 @@ impl Router {
             self.exporter.count_response(response.status());
         }
         // hyper decides to close after an unread body only once the head is written. Without the header,
-        // a client would return the connection to its pool and lose the next request.
+        // a client would return the connection to its pool and lose the next request. So it would with a stale one.
         if let Routed::Response(response) = &mut routed
-            && (!body.is_consumed || response.status() == StatusCode::PAYLOAD_TOO_LARGE)
+            && (!body.is_consumed
+                || input_age.is_stale()
+                || response.status() == StatusCode::PAYLOAD_TOO_LARGE)
         {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         routed
     }
 
-    async fn dispatch_request(&self, request: Request<&mut IncomingBody>, client: Client) -> Routed {
+    async fn dispatch_request(
+        &self,
+        request: Request<&mut IncomingBody>,
+        client: Client,
+        input_age: &Arc<InputAge>,
+    ) -> Routed {
         let mailbox = self.get_mailbox(client);
         let result = match (request.method(), request.uri().path()) {
             (&Method::POST, path) if path.starts_with(CALL_PATH_PREFIX) => {
-                self.call_procedure(request, client).await.map(Routed::Response)
+                self.call_procedure(request, client, input_age).await.map(Routed::Response)
             }
             (&Method::POST, "/v1/admin") => {
-                self.send_admin_request(request, client).await.map(Routed::Response)
+                self.send_admin_request(request, client, input_age).await.map(Routed::Response)
             }
             (&Method::GET | &Method::HEAD, "/metrics") => {
                 self.scrape_metrics(request.headers(), client).await.map(Routed::Response)
@@ -260,8 +281,10 @@ impl Router {
         &self,
         request: Request<&mut IncomingBody>,
         client: Client,
+        input_age: &Arc<InputAge>,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
+        let arrived_ms = read_unix_time_ms();
         // Only the leader can tell whether an earlier attempt with the same key has run. The other refusals that
         // say `not_executed` are those that every attempt of the request gets.
         let has_key = head.headers.contains_key("Idempotency-Key");
@@ -301,6 +324,7 @@ impl Router {
         if let Some(error) = refusal.as_deref().filter(|_| body.bytes.len() > MAX_REQUEST_BYTES) {
             return Err(refuse_attempt(error.clone()));
         }
+        check_age(&head.headers, arrived_ms, input_age).map_err(refuse_attempt)?;
         let is_admin = auth.is_admin();
         let payload = match body.bytes.trim_ascii() {
             [] => Payload::EMPTY_OBJECT,
@@ -312,8 +336,10 @@ impl Router {
         let arguments = Arguments { payload, dialect: Dialect::Json };
         let mode = CallMode::Any { call_id, fingerprint, after, epoch: Epoch::default(), sent_ms: 0 };
         let call = Call { auth, name: name.into(), arguments, mode, refusal };
-        let (result, cursor) =
-            self.get_mailbox(client).request(|responder| ShardMessage::Call(call, responder)).await;
+        let (result, cursor) = self
+            .get_mailbox(client)
+            .request(|responder| ShardMessage::Call(call, Arc::clone(input_age), responder))
+            .await;
         let result = result.map_err(|error| {
             if cursor.is_none() && error.is_admission_refusal() { refuse_attempt(error) } else { error }
         });
@@ -335,14 +361,17 @@ impl Router {
         &self,
         request: Request<&mut IncomingBody>,
         client: Client,
+        input_age: &InputAge,
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
+        let arrived_ms = read_unix_time_ms();
         self.authenticate_admin(client, &head.headers).await?;
         let body = self.bodies.read(incoming, MAX_REQUEST_BYTES, None).await?;
         // The token may have expired, or its key may have been removed, while the body arrived.
         let auth = self.authenticate_admin(client, &head.headers).await?.auth;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
+        check_age(&head.headers, arrived_ms, input_age)?;
         // A session has several connections, and only the shard that began it knows its node.
         let is_session_step = SessionStep::from_request(&request).is_some();
         let mailbox = if is_session_step { &self.mailboxes[0] } else { self.get_mailbox(client) };
@@ -411,6 +440,25 @@ impl Router {
             marks_record_ends,
         })))
     }
+}
+
+/// Refuses a request that may be old, and whose head was read at the Unix time `arrived_ms`.
+///
+/// It follows the read of the body, so that a caller that is still sending does not get a reset in place of the error.
+fn check_age(headers: &HeaderMap, arrived_ms: u64, input_age: &InputAge) -> Result<(), CallError> {
+    input_age.check_request()?;
+    let Some(text) = get_header(headers, SENT_TIME_HEADER)? else { return Ok(()) };
+    let sent_ms: u64 = text.parse().map_err(|_| {
+        create_malformed_error(format!("{SENT_TIME_HEADER} is not a Unix time in milliseconds"))
+    })?;
+    if (arrived_ms.saturating_sub(MAX_SENT_TIME_LAG_MS)..=arrived_ms + MAX_SENT_TIME_LEAD_MS)
+        .contains(&sent_ms)
+    {
+        return Ok(());
+    }
+    let message = format!("{SENT_TIME_HEADER} is {sent_ms}, but the request arrived at {arrived_ms}");
+    let data = Payload::from_value(&SentTimeRefusal { gateway_time_ms: read_unix_time_ms() }).ok();
+    Err(CallError { data, ..CallError::system(SystemCode::Unavailable, message) })
 }
 
 fn read_bearer_token(headers: &HeaderMap) -> Result<Option<&str>, CallError> {

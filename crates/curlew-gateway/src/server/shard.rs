@@ -5,13 +5,14 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use curlew_protocol::link::RequestId;
+use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use mio::{Events, Poll, Token};
 use slotmap::{Key, KeyData, SecondaryMap};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::accept::LINGER_TIMEOUT;
 use super::cpu_budget::CpuBudget;
+use super::input_age::InputAge;
 use super::links::Links;
 use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
@@ -54,7 +55,7 @@ pub(super) struct Shard {
     stop_deadline: Option<Instant>,
 
     links: Links,
-    call_responders: HashMap<RequestId, CallResponder>,
+    call_responders: HashMap<RequestId, (Arc<InputAge>, CallResponder)>,
     admin_responders: HashMap<RequestId, AdminResponder>,
 
     sockets: SecondaryMap<ConnectionId, Socket>,
@@ -212,8 +213,8 @@ impl Shard {
     fn handle_message(&mut self, now: Duration, message: ShardMessage, writer: &mut Writer) {
         match message {
             ShardMessage::Connection(connection) => self.add_connection(now, connection),
-            ShardMessage::Call(call, responder) => {
-                self.call_responders.insert(self.core.start_call(now, call), responder);
+            ShardMessage::Call(call, input_age, responder) => {
+                self.call_responders.insert(self.core.start_call(now, call), (input_age, responder));
             }
             ShardMessage::Admin(auth, request, responder) => {
                 self.admin_responders.insert(self.core.start_admin_request(now, auth, request), responder);
@@ -339,19 +340,34 @@ impl Shard {
                     let sink = Arc::new(MailboxSink { mailbox: self.mailbox.clone(), link });
                     self.links.add_link(link, self.connector.connect(target, sink));
                 }
-                Output::Send { link, requests } => self.links.send_requests(link, requests),
+                Output::Send { link, mut requests } => {
+                    self.expire_stale_calls(&mut requests);
+                    self.links.send_requests(link, requests);
+                }
                 Output::Disconnect { link } => self.links.remove_link(link),
                 Output::Close { connection, is_graceful } => self.close_socket(now, connection, is_graceful),
                 Output::CallReply { request, result, cursor } => {
                     drop(
                         self.call_responders
                             .remove(&request)
-                            .map(|responder| responder.send((result, cursor))),
+                            .map(|(_, responder)| responder.send((result, cursor))),
                     );
                 }
                 Output::AdminReply { request, result } => {
                     drop(self.admin_responders.remove(&request).map(|responder| responder.send(result)));
                 }
+            }
+        }
+    }
+
+    /// Makes the leader refuse the HTTP calls that the core has held through a pause, and may have stamped with a time
+    /// from after it. The stamps are older than this check, so the leader itself detects a later pause.
+    fn expire_stale_calls(&self, requests: &mut [LinkRequest]) {
+        for request in requests {
+            if let LinkRequest::Call { id, call: Call { mode: CallMode::Any { sent_ms, .. }, .. } } = request
+                && self.call_responders.get(id).is_none_or(|(input_age, _)| input_age.is_stale())
+            {
+                *sent_ms = 0;
             }
         }
     }

@@ -11,6 +11,7 @@ mod limits;
 mod links;
 mod loopback;
 mod model;
+mod old_requests;
 mod operations;
 mod random_faults;
 mod record_ends;

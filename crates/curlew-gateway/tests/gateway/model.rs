@@ -81,6 +81,8 @@ pub struct Cluster {
     pub outcomes: BTreeMap<CallId, (CallResult, Cursor)>,
     pub history_page_count: usize,
     pub is_banned: bool,
+    /// Whether an HTTP call with `sent_ms` 0 gets `call_expired`, instead of failing the test.
+    pub refuses_expired_calls: bool,
     /// A request with an access check of this subject passes its time limit.
     pub slow_subject: Option<Arc<str>>,
     /// An authorization of more rooms exceeds its time limit.
@@ -100,6 +102,7 @@ impl Cluster {
             time_ms: 0,
             history_page_count: 0,
             is_banned: false,
+            refuses_expired_calls: false,
             slow_subject: None,
             max_authorized_room_count: usize::MAX,
             max_room_counts: [usize::MAX; CLUSTER_SIZE],
@@ -332,6 +335,10 @@ impl NodeLink {
             }
             LinkRequest::Authorize { after, .. } => self.waiting.push((request, get_required_seq(&after))),
             LinkRequest::Call { id, ref call } => match &call.mode {
+                CallMode::Any { sent_ms: 0, .. } if cluster.refuses_expired_calls => {
+                    let result = Err(CallError::system(SystemCode::CallExpired, "the call is too old"));
+                    self.responses.push(LinkResponse::Reply { id, result, cursor: None, queue_delay_us: 0 });
+                }
                 CallMode::Session { call_id, .. } | CallMode::Any { call_id, .. }
                     if &*call.name != "readSeq" =>
                 {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use curlew_bundler::{Bundle, bundle_application};
 use curlew_client::{CallOptions, HttpClient, HttpError, Reply};
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
+use curlew_protocol::http::ClockReading;
 use curlew_types::{
     CANCEL_DEPLOY_PROCEDURE, CallError, DeployProgress, GET_DEPLOY_PROGRESS_PROCEDURE, Payload, SystemCode,
 };
@@ -20,6 +21,8 @@ use crate::output::{describe_call_error, print_notice, print_result};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 const REPORTS_PER_LINE: u64 = 20;
+/// After a longer time without a report of progress, the next report may be that of another deploy.
+const MAX_PROGRESS_GAP: Duration = Duration::from_secs(5 * 60);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -91,11 +94,13 @@ pub async fn send_deploy(
     let idempotency_key = Some(format!("{:032x}", rand::random::<u128>()));
     let options = CallOptions { idempotency_key, ..CallOptions::default() };
     let (mut display, mut may_have_run) = (ProgressDisplay::default(), false);
+    let mut undecided_at = ClockReading::now();
     loop {
         let (client, report_count) = (connection.create_http_client()?, display.report_count);
+        let deploy_client = client.clone().with_retry_start(undecided_at);
         let reply = tokio::select! {
-            reply = client.call(DEPLOY_PROCEDURE, &arguments, &options) => reply,
-            never = display.poll_progress(&client) => match never {},
+            reply = deploy_client.call(DEPLOY_PROCEDURE, &arguments, &options) => reply,
+            never = display.poll_progress(&client, &mut undecided_at) => match never {},
         };
         // A backfill outlasts any timeout. The same key waits for the same deploy.
         let has_outcome = reply.as_ref().is_ok_and(|reply| reply.cursor.is_some());
@@ -132,12 +137,16 @@ struct ProgressDisplay {
 }
 
 impl ProgressDisplay {
-    async fn poll_progress(&mut self, client: &HttpClient) -> Infallible {
+    /// Advances `undecided_at`, the last time at which the deploy is known to have had no outcome.
+    async fn poll_progress(&mut self, client: &HttpClient, undecided_at: &mut ClockReading) -> Infallible {
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let polled_at = ClockReading::now();
             // The deploy's own call reports any failure to reach the cluster.
             if let Ok(Some(progress)) = call_builtin(client, GET_DEPLOY_PROGRESS_PROCEDURE, &json!({})).await
+                && undecided_at.elapsed() < MAX_PROGRESS_GAP
             {
+                *undecided_at = polled_at;
                 self.show_progress(progress);
             }
         }
@@ -159,5 +168,47 @@ impl ProgressDisplay {
         bar.set_length(total_row_count);
         bar.set_position(read_row_count);
         self.report_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_client::Endpoints;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Returns once the client has handled a report, which its second request shows.
+    async fn serve_progress(listener: TcpListener) {
+        let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+        stream.read_until(b'}', &mut Vec::new()).await.unwrap();
+        let body = json!({ "result": { "step": "index", "readRowCount": 1, "totalRowCount": 2 } });
+        stream
+            .write_all(format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}").as_bytes())
+            .await
+            .unwrap();
+        drop(stream);
+        listener.accept().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn progress_extends_the_retries_of_a_deploy_unless_it_follows_a_long_gap() {
+        for (gap_s, should_extend) in [(120, true), (660, false)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let endpoints = Endpoints::parse([format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+            let client = HttpClient::new(endpoints, None).unwrap();
+            let (mut display, started_at) = (ProgressDisplay::default(), ClockReading::now());
+            let mut undecided_at =
+                ClockReading { wall: started_at.wall - Duration::from_secs(gap_s), ..started_at };
+            tokio::select! {
+                () = serve_progress(listener) => {}
+                never = display.poll_progress(&client, &mut undecided_at) => match never {},
+            }
+            assert_eq!(
+                (undecided_at.wall >= started_at.wall, display.report_count > 0),
+                (should_extend, should_extend)
+            );
+        }
     }
 }
