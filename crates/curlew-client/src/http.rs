@@ -94,7 +94,7 @@ pub struct HttpClient {
     /// The gateway's clock less this host's, from the last refusal of a send time.
     clock_offset_ms: Arc<AtomicI64>,
     /// What `MAX_TIMEOUT` counts from, if not from the start of each request.
-    retry_start: Option<ClockReading>,
+    retry_start: Option<Box<ClockReading>>,
 }
 
 struct Request<'a> {
@@ -174,7 +174,7 @@ impl HttpClient {
     /// time, since the outcome may have expired. The call then ends with `outcome_unknown`.
     #[must_use]
     pub fn with_retry_start(self, retry_start: ClockReading) -> Self {
-        Self { retry_start: Some(retry_start), ..self }
+        Self { retry_start: Some(Box::new(retry_start)), ..self }
     }
 
     /// Returns the endpoints.
@@ -335,7 +335,7 @@ impl HttpClient {
         // The last result from a node that was reached says more than a refused connection does.
         let mut last_failure = None;
         let mut budget = RetryBudget::default();
-        let retry_start = self.retry_start.unwrap_or_else(ClockReading::now);
+        let retry_start = self.retry_start.as_deref().copied().unwrap_or_else(ClockReading::now);
         loop {
             // The process may have been paused. If that happens after this check, the gateway refuses `sent_at`.
             let sent_at = ClockReading::now();

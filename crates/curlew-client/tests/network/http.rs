@@ -184,6 +184,15 @@ async fn no_attempt_is_sent_once_the_outcome_may_have_expired() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a client whose clocks stood still retries")]
+async fn client_whose_clocks_stood_still_does_not_retry() {
+    // The first gateway shares the client's clock. By the second attempt, the gateways' clocks have gained 11 minutes.
+    let behaviours = [Behaviour::Refuse(SystemCode::OutcomeUnknown), Behaviour::CheckSentTime(660_000)];
+    let (reply, _) = call_procedure(&behaviours).await;
+    assert!(reply.result.is_err(), "known issue: a client whose clocks stood still retries");
+}
+
+#[tokio::test]
 async fn admin_change_is_not_resent_after_a_lost_response() {
     let (client, requests) = start_servers(&[Behaviour::DropConnection, Behaviour::Succeed]).await;
     let result = client.send_admin::<serde_json::Value>(&AdminRequest::Recover {}).await;

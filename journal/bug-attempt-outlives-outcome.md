@@ -1,0 +1,60 @@
+# An HTTP attempt ran after its key's outcome had expired (VO1, VO2, VL5)
+
+**Found by** independent model testers of the operator's tools (VO1, VO2) and of the clients (VL5). a382b02 has all three.
+
+## How it showed
+
+| Id | Pause of 11 minutes | Result |
+|---|---|---|
+| VO1 | A follower or a gateway, first in `--url` | On resuming, it ran the call, task, pause and deploy that the commands had completed elsewhere. |
+| VO2 | `curlew deploy`, during its backfill | It deployed again over a later version, and dropped a table. |
+| VL5 | `curlew call`, during a backoff | It sent one more attempt, which committed again. |
+
+## Cause
+
+The leader refuses a call whose `sent_ms` is over 30 s old, but the gateway set that when it forwarded the call. Nothing bounded the time before.
+`HttpClient` checked its age only before its sleep, and `curlew deploy` began a new call after any round with progress.
+
+## Fix
+
+Each stage hands the call to a later one that can detect a pause after its own check. All elapsed times use `ClockReading`, the larger of the monotonic
+and the wall clock, because the first stands still in a suspended machine.
+
+| Pause | Detected by |
+|---|---|
+| Client, before its check | `HttpClient` checks its age before each attempt. `curlew deploy` counts from its last report of progress, and ignores a report after a gap of 5 min, which may be another deploy's. |
+| Client after its check, a proxy, or the network | The attempt has the time of that check in `Curlew-Sent-Ms`. A gateway refuses one that is 4 min behind or 1 min ahead, and names its own time. The client adopts that, and checks its age again. |
+| Gateway, with the request in its accept queue or a socket | `InputAge`. A running gateway closes a connection after 30 s without a transfer, so a gap of 40 s is a pause. The first gap counts from when the accept queue was last seen empty. This needs nothing of the caller. |
+| Gateway, with the call in a mailbox or the core | The shard checks `InputAge` after the core has set `sent_ms`, and sets that to 0. |
+| Link, follower or leader | The leader's check of `sent_ms`, as before. It judges the outcome's expiry at the same time. |
+
+Admin requests get the second and third checks, so a resumed server does not run an old `member remove`, `recover`, `init` or step of a restore or import.
+The Python and TypeScript clients make no HTTP calls. The outbox example's key is for its receiver. The console checks the wall clock just before each attempt.
+
+## Designs that were rejected
+
+- **The client's first-send time, checked by the leader.** It needs the cluster time before the first attempt, so a further round trip, and does nothing for `curl`.
+- **Dropping a request whose client has closed.** A client may close its sending half and still await the response.
+- **Capping `sent_ms` by the cluster time at the call's arrival.** A resumed gateway first reads old statuses, so new calls would have expired.
+- **Tokio's readiness as proof of an empty queue.** It can be from before the pause, so the gateway calls `poll`.
+
+## Cost
+
+- A clock read for each HTTP read and write, and four `poll` calls a second. Not measured.
+- After a pause of 40 s, a forward step of the wall clock by as much, or that long with a full accept queue, waiting requests get 503 and must be retried.
+- A client whose clock is outside the limits spends one more attempt, once for each `HttpClient`.
+- A request fails if a buffering proxy holds its upload for over 4 min. `curlew deploy` ends with `outcome_unknown` after 5 min without a report of progress, counting its upload.
+
+## What remains
+
+- A client that is paused with both of its clocks stopped looks like one whose clock is slow, and sends another attempt. Refusing both would fail
+  honest calls, and telling them apart needs a round trip before the first attempt. `client_whose_clocks_stood_still_does_not_retry` is expected to fail.
+- A request without `Curlew-Sent-Ms`, as the console's, can be held for 10 minutes before it reaches the gateway's machine.
+- An admin request that has passed the gateway's check can still run late, if the pause begins in the moment before its node handles it. It runs once.
+
+## Tests
+
+- `gateway::old_requests::*`: open connections, the accept queue, a call in a shard, and the header.
+- `client::no_attempt_is_sent_once_the_outcome_may_have_expired` and `client::clock_skew_costs_one_attempt_even_after_a_lost_response`.
+  Their scripted servers leave the new header out when they compare attempts, as they do `Host`.
+- `progress_extends_the_retries_of_a_deploy_unless_it_follows_a_long_gap`, in `commands/deploy.rs`.
