@@ -20,6 +20,8 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 const BACKOFF_DECAY_TIMEOUT_COUNT: u32 = 10;
 /// The election timeouts for which an unfit node lets the others campaign first.
 const UNFIT_DELAY_TIMEOUT_COUNT: u32 = 3;
+/// How long a leader whose entries did not arrive lets the others campaign first, besides its election timeout.
+const LOST_APPENDS_CAMPAIGN_DELAY: Duration = Duration::from_secs(5);
 const MAX_WRITE_LATENCY_ALLOWANCE: Duration = Duration::from_secs(5);
 /// The followers' timeouts differ by this fraction of the range of election timeouts: 5 ms by default.
 const STAGGER_DIVISOR: u32 = 20;
@@ -127,6 +129,11 @@ impl Consensus {
     pub(crate) fn defer_campaign(&mut self) {
         let delay = self.apply_backoff(self.config.timeouts.min_election) / 2;
         self.election.deadline = self.election.deadline.max(self.run_time + delay);
+    }
+
+    /// Keeps a leader whose entries did not arrive from winning again, as its longer log would let it.
+    pub(crate) fn postpone_campaign(&mut self) {
+        self.election.deadline += LOST_APPENDS_CAMPAIGN_DELAY;
     }
 
     pub(crate) fn observe_term(&mut self) {

@@ -48,6 +48,8 @@ pub(crate) struct Leadership {
     /// When the running handover is aborted, or else the earliest start of the next one.
     handover_deadline: Duration,
     is_handing_over: bool,
+    /// The cause of stepping down is [`Consensus::are_appends_lost`].
+    has_lost_appends: bool,
 }
 
 #[derive(Default)]
@@ -119,6 +121,9 @@ impl Consensus {
         }
         let cause = match &self.leadership {
             _ if led_term.is_some() => "a majority voted for this node",
+            Some(leadership) if leadership.has_lost_appends => {
+                "a majority answers heartbeats, but gets no entries"
+            }
             Some(leadership) if leadership.is_handing_over => "this node handed over",
             Some(leadership) if leadership.term < self.raft.term => "another node started an election",
             _ if self.membership.is_voter(self.raft.id) => {
@@ -199,6 +204,15 @@ impl Consensus {
             round_trip_us.min(follower.round_trip_us + excess_us / ROUND_TRIP_RISE_DIVISOR);
         follower.clock_sample_us = Some((response.sent_at_us, now_us));
         (follower.is_fit_to_lead, follower.write_latency) = (response.is_fit_to_lead, response.write_latency);
+        if let Some(progress) = self.raft.prs().get(id) {
+            follower.replication.update_append_deadline(
+                self.run_time,
+                self.raft.store(),
+                progress.matched,
+                response.is_fit_to_lead,
+                Duration::from_micros(follower.round_trip_us),
+            );
+        }
         self.check_follower_position(id, response.round, response.is_missing_entries);
         let Some(progress) = self.raft.prs().get(id) else { return };
         // This also replaces a lost acknowledgement.
@@ -256,9 +270,27 @@ impl Consensus {
             && !self.membership.has_quorum(|id, _| self.is_responsive(id))
         {
             self.become_follower(self.raft.term, raft::INVALID_ID);
+        } else if self.are_appends_lost()
+            && let Some(leadership) = &mut self.leadership
+        {
+            leadership.has_lost_appends = true;
+            self.become_follower(self.raft.term, raft::INVALID_ID);
+            self.postpone_campaign();
         } else {
             self.broadcast_heartbeat();
         }
+    }
+
+    /// Returns whether the followers that answer heartbeats but get no entries are a quorum. No handover reaches
+    /// them, and they can elect another leader once the heartbeats stop.
+    fn are_appends_lost(&self) -> bool {
+        self.membership.has_quorum(|id, _| {
+            let follower = self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&id));
+            follower.zip(self.raft.prs().get(id)).is_some_and(|(follower, progress)| {
+                self.is_responsive(id)
+                    && follower.replication.is_append_overdue(self.run_time, progress.matched)
+            })
+        })
     }
 
     pub(crate) fn get_follower_ids(&self) -> Vec<RaftId> {

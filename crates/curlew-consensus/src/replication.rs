@@ -1,5 +1,7 @@
 //! What a leader sends each follower: entries from memory or from the WAL, and the commit index.
 
+use std::time::Duration;
+
 use curlew_storage::LogEntry;
 use curlew_types::LogIndex;
 use raft::ProgressState;
@@ -16,6 +18,12 @@ const MAX_BYTES_IN_FLIGHT: u64 = 4 << 20;
 const MAX_APPEND_BYTES: u64 = 512 << 10;
 /// The size of a probe, which has no entry if the first is larger. Probes are repeated, and often rejected.
 const MAX_PROBE_BYTES: u64 = 64 << 10;
+/// The time in which a fit follower acknowledges an append, besides its round trips and its transfer.
+const APPEND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The round trips that finding the end of a follower's log may take.
+const APPEND_ROUND_TRIP_COUNT: u32 = 8;
+/// An append's timeout lets it arrive at this rate, so that a large record on a slow link is not taken for a lost one.
+const MIN_APPEND_BYTES_PER_S: f64 = 65_536.0;
 
 /// What the leader has sent one follower, beyond what `raft` tracks.
 #[derive(Default)]
@@ -24,9 +32,37 @@ pub(crate) struct Replication {
     append_round: u64,
     sent_commit_index: u64,
     reader: EntryReader,
+    /// The follower's acknowledged index while it is fit and behind, and the `run_time` by which that must grow.
+    append_deadline: Option<(u64, Duration)>,
 }
 
 impl Replication {
+    /// Returns whether the follower, which has acknowledged `matched_index`, has not got its next append in time.
+    pub fn is_append_overdue(&self, run_time: Duration, matched_index: u64) -> bool {
+        self.append_deadline.is_some_and(|(index, deadline)| index == matched_index && run_time >= deadline)
+    }
+
+    /// Starts the timeout of the append after `matched_index`, unless it runs. An unfit follower has none, because
+    /// its own disk may be the cause.
+    pub fn update_append_deadline(
+        &mut self,
+        run_time: Duration,
+        log: &Log,
+        matched_index: u64,
+        is_fit: bool,
+        round_trip: Duration,
+    ) {
+        if !is_fit || matched_index >= log.get_last_index() {
+            self.append_deadline = None;
+        } else if self.append_deadline.is_none_or(|(index, _)| index != matched_index) {
+            let size_bytes = (log.count_bytes(matched_index, u64::MAX).min(MAX_APPEND_BYTES))
+                .max(log.count_bytes(matched_index, matched_index + 1));
+            let transfer_time = Duration::from_secs_f64(size_bytes as f64 / MIN_APPEND_BYTES_PER_S);
+            let timeout = APPEND_TIMEOUT + round_trip * APPEND_ROUND_TRIP_COUNT + transfer_time;
+            self.append_deadline = Some((matched_index, run_time + timeout));
+        }
+    }
+
     /// Returns the entries from `first_index` that fit `max_bytes`, as far as their data is in memory.
     fn take_entries(&mut self, log: &Log, first_index: u64, max_bytes: u64) -> Vec<WireEntry> {
         (first_index..=log.get_last_index())

@@ -1,5 +1,8 @@
 //! Clusters whose disks or links are all slow.
 
+use bytes::Bytes;
+use curlew_protocol::link::Role;
+
 use super::cluster::{Cluster, Route, milliseconds, seconds};
 use super::disk_faults::start_cluster;
 use crate::message::GroupMessage;
@@ -66,5 +69,64 @@ fn follower_is_not_ready_while_the_leaders_heartbeats_fall_seconds_behind() {
         cluster.run_for(milliseconds(40));
         cluster.release_oldest_held_messages(1);
         assert!(step < 200 || !cluster.get_status(follower).has_majority);
+    }
+}
+
+fn drop_entries_from(cluster: &mut Cluster, sender: usize) {
+    cluster.filter = Box::new(move |from, _, message| match message {
+        Some(GroupMessage::Append { entries, .. }) if from == sender && !entries.is_empty() => Route::Drop,
+        _ => Route::Deliver,
+    });
+}
+
+#[test]
+fn leader_whose_entries_do_not_arrive_is_replaced_in_one_election() {
+    for (node_count, latency_ms) in [(3, 1), (5, 1), (3, 120), (5, 120)] {
+        let mut cluster = Cluster::start(node_count, 1);
+        cluster.latency = milliseconds(latency_ms)..milliseconds(latency_ms + 1);
+        run_load(&mut cluster, 20, |_| {});
+        cluster.wait_until_converged();
+        let (leader, index) = (cluster.get_leader(), cluster.get_committed_index());
+        let term = cluster.get_status(leader).term;
+        drop_entries_from(&mut cluster, leader);
+        run_load(&mut cluster, 10, |_| {});
+        assert!(cluster.get_committed_index() > index, "nothing commits:\n{}", cluster.describe());
+        run_load(&mut cluster, 30, |_| {});
+        assert_eq!(cluster.get_status(cluster.get_leader()).term.0, term.0 + 1);
+    }
+}
+
+#[test]
+fn leader_whose_entries_do_not_arrive_stays_if_its_followers_are_no_quorum() {
+    let (mut cluster, [leader, follower, _]) = start_cluster::<3>();
+    cluster.kill(follower);
+    drop_entries_from(&mut cluster, leader);
+    run_load(&mut cluster, 20, |cluster| assert_eq!(cluster.find_leader(), Some(leader)));
+}
+
+#[test]
+fn leader_stays_while_all_disks_take_longer_than_an_appends_timeout() {
+    let (mut cluster, [leader, ..]) = start_cluster::<5>();
+    let index = cluster.get_committed_index();
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = seconds(12));
+    run_load(&mut cluster, 60, |cluster| assert_eq!(cluster.get_status(leader).role, Role::Leader));
+    assert!(cluster.get_committed_index() > index);
+}
+
+#[test]
+fn leader_stays_while_large_entries_cross_slow_links() {
+    for (entry_count, size_bytes) in [(1, 4 << 20), (100, 64 << 10)] {
+        let (mut cluster, [leader, ..]) = start_cluster::<3>();
+        cluster.link_bytes_per_s = 70_000.0;
+        let writable = cluster.get_status(leader).writable.unwrap();
+        let end_index = cluster.get_committed_index().0 + entry_count;
+        cluster.call(leader, |consensus, now| {
+            for _ in 0..entry_count {
+                let data = Bytes::from(vec![0; size_bytes]);
+                consensus.propose(now, writable.term, writable.generation, data).unwrap();
+            }
+        });
+        assert!(cluster.run_until(seconds(120), |cluster| cluster.get_committed_index().0 >= end_index));
+        assert_eq!(cluster.get_status(leader).writable, Some(writable));
     }
 }
