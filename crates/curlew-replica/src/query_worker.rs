@@ -7,7 +7,9 @@ use curlew_protocol::link::{Authorization, Call, LinkResponse};
 use curlew_queue::Share;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
-use curlew_types::{Arguments, Auth, CallError, CallResult, EndedBranches, ProcedureKind, RoomAddress};
+use curlew_types::{
+    Arguments, Auth, CallError, CallResult, EndedBranches, Epoch, ProcedureKind, RoomAddress,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -34,9 +36,13 @@ pub(crate) enum QueryWork {
 }
 
 impl QueryWork {
-    pub(crate) fn get_link(&self) -> LinkId {
+    pub(crate) fn get_address(&self) -> ReplyAddress {
         let (Self::Call(address) | Self::Authorize(address) | Self::Access(AccessJob { address, .. })) = self;
-        address.link
+        *address
+    }
+
+    pub(crate) fn get_link(&self) -> LinkId {
+        self.get_address().link
     }
 
     pub(crate) fn refuse(self, error: CallError, outbox: &mut Outbox) {
@@ -58,6 +64,19 @@ pub(crate) struct QueryRequest {
     pub rooms: Vec<RoomAddress>,
     /// The procedure and its arguments.
     pub call: Option<(Arc<str>, Arguments)>,
+    /// Whether `version` has passed a read barrier that was requested after `time_ms`.
+    pub is_time_confirmed: bool,
+}
+
+/// A request in which a room's rule has refused at `time_ms`, on a version that may lack records before that time.
+/// It runs again after a read barrier, at the same time.
+pub struct UnconfirmedAccess {
+    pub(crate) work: QueryWork,
+    pub(crate) epoch: Epoch,
+    pub(crate) time_ms: u64,
+    pub(crate) auth: Arc<Auth>,
+    pub(crate) rooms: Vec<RoomAddress>,
+    pub(crate) call: Option<(Arc<str>, Arguments)>,
 }
 
 /// The state machine that runs the jobs of a [`QueryQueue`], one in each step. Its input only wakes it.
@@ -97,25 +116,28 @@ impl QueryWorker {
         let address = match &request.work {
             QueryWork::Call(address) | QueryWork::Authorize(address) => *address,
             QueryWork::Access(job) => {
-                let (version, time_ms, random) = (&request.version, request.time_ms, &mut self.random);
                 let results = interpreter.run_with_shared_limit(|interpreter| {
-                    job.run(
-                        RuleEvaluator { version, time_ms, interpreter, random, blamed_work },
-                        &mut self.failure_log,
-                    )
+                    let mut evaluator = request.create_evaluator(interpreter, &mut self.random, blamed_work);
+                    (job.run(&mut evaluator, &mut self.failure_log), evaluator.has_timed_refusal)
                 });
                 match results {
-                    Ok(results) => outbox.push(Output::Router(RouterInput::AccessChecked(results))),
+                    Ok((_, true)) if !request.is_time_confirmed => request.request_confirmation(outbox),
+                    Ok((results, _)) => outbox.push(Output::Router(RouterInput::AccessChecked(results))),
                     Err(error) => job.refuse(&error, outbox),
                 }
                 return None;
             }
         };
         let evaluation = interpreter.run_with_shared_limit(|interpreter| {
-            request.evaluate(interpreter, &mut self.random, blamed_work)
+            let mut evaluator = request.create_evaluator(interpreter, &mut self.random, blamed_work);
+            Ok((request.evaluate(&mut evaluator)?, evaluator.has_timed_refusal))
         });
-        let evaluation =
+        let (evaluation, has_timed_refusal) =
             evaluation.flatten().map_err(|error| request.work.clone().refuse(error, outbox)).ok()?;
+        if has_timed_refusal && !request.is_time_confirmed {
+            request.request_confirmation(outbox);
+            return None;
+        }
         for (room, error) in &evaluation.refused {
             self.failure_log.log_call_failure(request.time_ms, room, error);
         }
@@ -143,18 +165,34 @@ impl QueryRequest {
             auth: call.auth,
             rooms: Vec::new(),
             call: Some((call.name, call.arguments)),
+            is_time_confirmed: false,
         }
     }
 
-    fn evaluate(
-        &self,
-        interpreter: &mut Interpreter,
-        random: &mut ChaCha8Rng,
-        blamed_work: &BlamedWork,
-    ) -> Result<Authorization, CallError> {
-        let mut evaluator =
-            RuleEvaluator { version: &self.version, time_ms: self.time_ms, interpreter, random, blamed_work };
+    fn create_evaluator<'a>(
+        &'a self,
+        interpreter: &'a mut Interpreter,
+        random: &'a mut ChaCha8Rng,
+        blamed_work: &'a BlamedWork,
+    ) -> RuleEvaluator<'a> {
+        let (version, time_ms) = (&self.version, self.time_ms);
+        RuleEvaluator { version, time_ms, interpreter, random, blamed_work, has_timed_refusal: false }
+    }
+
+    fn request_confirmation(&self, outbox: &mut Outbox) {
+        outbox.push(Output::Router(RouterInput::ConfirmAccess(Box::new(UnconfirmedAccess {
+            work: self.work.clone(),
+            epoch: self.version.epoch(),
+            time_ms: self.time_ms,
+            auth: Arc::clone(&self.auth),
+            rooms: self.rooms.clone(),
+            call: self.call.clone(),
+        }))));
+    }
+
+    fn evaluate(&self, evaluator: &mut RuleEvaluator<'_>) -> Result<Authorization, CallError> {
         let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms)?;
+        let RuleEvaluator { interpreter, random, blamed_work, .. } = evaluator;
         let query = self.call.as_ref().filter(|_| refused.is_empty());
         let query_result = query.map(|(name, arguments)| {
             let id = WorkId::from_hash(("query", &self.auth.subject, name, &arguments.payload));

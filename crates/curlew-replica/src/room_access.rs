@@ -25,6 +25,8 @@ pub(crate) struct RuleEvaluator<'a> {
     pub interpreter: &'a mut Interpreter,
     pub random: &'a mut ChaCha8Rng,
     pub blamed_work: &'a BlamedWork,
+    /// Whether a rule has refused at a time after the version's, before which later records may have allowed it.
+    pub has_timed_refusal: bool,
 }
 
 impl RuleEvaluator<'_> {
@@ -60,8 +62,12 @@ impl RuleEvaluator<'_> {
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
     fn check_room(&mut self, auth: &Auth, address: &str) -> Result<Dependencies, CallError> {
         let tracker = ReadTracker::default();
-        self.run_rule(&mut self.version.begin_tracked(self.time_ms, &tracker), auth, address)?;
-        Ok(tracker.into_dependencies())
+        let result = self.run_rule(&mut self.version.begin_tracked(self.time_ms, &tracker), auth, address);
+        let dependencies = tracker.into_dependencies();
+        self.has_timed_refusal |= dependencies.has_read_time
+            && self.time_ms > self.version.time_ms()
+            && result.as_ref().is_err_and(|error| !is_timeout(error) && !is_overloaded(error));
+        result.map(|()| dependencies)
     }
 
     /// Bisects the records between `through` and `search.refused_seq` for the one that withdrew the access of the
@@ -151,7 +157,7 @@ impl AccessJob {
 
     pub(crate) fn run(
         &self,
-        mut evaluator: RuleEvaluator<'_>,
+        evaluator: &mut RuleEvaluator<'_>,
         failure_log: &mut FailureLog,
     ) -> AccessResults {
         let (cursor, time_ms) =

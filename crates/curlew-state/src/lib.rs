@@ -46,7 +46,7 @@ pub use outcomes::{Admission, Outcome, PreparedAdmission};
 pub use overlay::{EncodedBatch, LocalCatalog, Overlay};
 pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence};
 pub use size_limit::SizeLimit;
-pub use speculation::{Prediction, SerialCounts, Speculation, SpeculationError, Speculator};
+pub use speculation::{Prediction, SerialCounts, Speculation, SpeculationError, Speculator, UnrecordedReads};
 pub use state::State;
 pub use store::{PAUSES_TREE, Reservation, TreeId};
 pub use task_positions::TaskPosition;

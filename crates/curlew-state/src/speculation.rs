@@ -81,6 +81,24 @@ pub struct Speculation {
     pub(crate) limit_inputs: LimitInputs,
 }
 
+/// What a transaction has read that ran ahead of its turn and added no record.
+pub struct UnrecordedReads {
+    base_seq: Seq,
+    footprint: Footprint,
+}
+
+impl UnrecordedReads {
+    /// Returns whether a record of `overlay` may have written to them since their version.
+    pub fn has_conflict(&self, overlay: &Overlay) -> bool {
+        !overlay.store.is_unchanged_since(self.base_seq, &self.footprint)
+    }
+
+    /// Returns them as a reservation.
+    pub fn create_reservation(&self) -> Reservation {
+        Reservation::new(&self.footprint)
+    }
+}
+
 /// What the checks of the size limit and the result budget need of a transaction, besides its record.
 #[derive(Default)]
 pub(crate) struct LimitInputs {
@@ -152,6 +170,11 @@ impl Speculator {
     /// Returns whether the last transaction depended on its time, even if it did not commit.
     pub fn has_read_time(&self) -> bool {
         self.0.store.has_read_time()
+    }
+
+    /// Returns the reads of the last transaction, which did not commit.
+    pub fn capture_reads(&self) -> UnrecordedReads {
+        UnrecordedReads { base_seq: self.0.base().seq(), footprint: self.0.store.build_footprint(&[]).0 }
     }
 }
 

@@ -61,7 +61,7 @@ impl AdmittedWork<'_> {
         self,
         overlay: &mut Overlay,
         time_ms: u64,
-        SlowResult { bundle_hash, speculation, ending, task, .. }: &SlowResult,
+        SlowResult { bundle_hash, speculation, refusal_reads, ending, task, .. }: &SlowResult,
         reservation: Option<&Reservation>,
     ) -> Result<Ending, RerunCause> {
         let origin = match &self {
@@ -79,6 +79,10 @@ impl AdmittedWork<'_> {
             return Err(RerunCause::Deploy);
         }
         match (ending.clone(), speculation) {
+            // Its time is later than its version, so it holds only if its reads have lasted until that time.
+            _ if refusal_reads.as_ref().is_some_and(|reads| reads.has_conflict(overlay)) => {
+                Err(RerunCause::Conflict)
+            }
             // A refusal has no effects, and held on a version that followed the call's arrival and its predecessors.
             (Err(Unrecorded::Refused(error)), _) => Ok(Err(error)),
             // Running it again would take the whole limit again.

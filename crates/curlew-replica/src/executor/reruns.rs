@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use curlew_state::{Reservation, Speculation};
+use curlew_state::Reservation;
+
+use super::slow_calls::SlowResult;
 
 /// After a call's second conflict, this many calls of its procedure reserve after their first.
 const EARLY_RESERVATION_COUNT: u8 = 32;
@@ -47,7 +49,7 @@ impl Reruns {
         mut self,
         cause: RerunCause,
         run_time: Duration,
-        speculation: Option<&Speculation>,
+        result: &SlowResult,
         history: &mut ConflictHistory,
     ) -> Self {
         if cause == RerunCause::Conflict && self.conflict_count == 0 {
@@ -58,9 +60,10 @@ impl Reruns {
         }
         let conflict_count = self.conflict_count + u8::from(cause == RerunCause::Conflict);
         let miss_count = self.miss_count + u8::from(cause == RerunCause::MissedTime);
-        let reservation = speculation
-            .filter(|_| conflict_count == self.get_reserving_conflict_count() && miss_count < MAX_MISS_COUNT)
-            .map(|speculation| Rc::new(speculation.create_reservation()));
+        let reservation = (conflict_count == self.get_reserving_conflict_count()
+            && miss_count < MAX_MISS_COUNT)
+            .then(|| result.create_reservation().map(Rc::new))
+            .flatten();
         Self { conflict_count, miss_count, last_run: Some((cause, run_time)), reservation, ..self }
     }
 

@@ -564,9 +564,7 @@ impl Scheduler {
                 {
                     profile.record_timed_task(task.position.get_run_at_ms(), start_ms, overlay.time_ms());
                 }
-                ending.map_err(|cause| {
-                    reruns.add_run(cause, run_time, result.speculation.as_ref(), &mut profile.conflicts)
-                })
+                ending.map_err(|cause| reruns.add_run(cause, run_time, &result, &mut profile.conflicts))
             }
             _ if may_move && profile.is_slow_for(caller, max_trial_count) => Err(Reruns::default()),
             _ => {

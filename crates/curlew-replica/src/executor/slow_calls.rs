@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
-use curlew_state::{Admission, DueTask, Overlay, SerialCounts, Speculation};
+use curlew_state::{Admission, DueTask, Overlay, Reservation, SerialCounts, Speculation, UnrecordedReads};
 use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PENDING_MUTATIONS};
 use curlew_types::{CallError, Seq, SystemCode};
 
@@ -95,6 +95,8 @@ pub struct SlowResult {
     pub(super) speculation: Option<Speculation>,
     /// The time that it saw, if it depends on that.
     pub(super) required_time_ms: Option<u64>,
+    /// What a final refusal has read, if that includes the time.
+    pub(super) refusal_reads: Option<UnrecordedReads>,
     /// What [`Runner::run_call`](super::runner::Runner::run_call) returned.
     pub(super) ending: Result<Option<CallError>, Unrecorded>,
     /// The attempt that it ran, if that was a task's.
@@ -102,6 +104,12 @@ pub struct SlowResult {
 }
 
 impl SlowResult {
+    /// Returns what the run has read, if that is known.
+    pub(super) fn create_reservation(&self) -> Option<Reservation> {
+        (self.speculation.as_ref().map(Speculation::create_reservation))
+            .or_else(|| self.refusal_reads.as_ref().map(UnrecordedReads::create_reservation))
+    }
+
     /// Returns the task's attempt that it ran and the time that this saw, if the result depends on that time.
     pub fn get_timed_task(&self) -> Option<(&DueTask, u64)> {
         self.task.as_ref().zip(self.required_time_ms)
@@ -323,7 +331,7 @@ impl SlowCalls {
         };
         let (run_time, reruns) = (now.saturating_sub(started_at), call.reruns.clone());
         let wait = lead.saturating_sub(run_time);
-        // A refusal is never repeated.
+        // A refusal never misses its time.
         let may_wait = wait <= run_time * 2 + MIN_TIME_WAIT || result.speculation.is_none();
         let min_time_ms = result.required_time_ms.filter(|_| may_wait);
         let deadline = (min_time_ms.is_some() && !wait.is_zero()).then_some(now + wait + MAX_CLOCK_WAIT);

@@ -207,7 +207,10 @@ impl SpeculationWorker {
             self.run_work(&mut speculator, (&work, inputs, &prediction), Duration::MAX);
         self.log_gate.is_open.set(false);
         let required_time_ms = speculator.has_read_time().then_some(inputs.time_ms);
-        SlowResult { job_id: id, bundle_hash, speculation, required_time_ms, ending, task }
+        let is_final_refusal = matches!(&ending, Err(Unrecorded::Refused(error)) if !error.is_temporary());
+        let refusal_reads =
+            (is_final_refusal && required_time_ms.is_some()).then(|| speculator.capture_reads());
+        SlowResult { job_id: id, bundle_hash, speculation, required_time_ms, refusal_reads, ending, task }
     }
 
     fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Attempt {

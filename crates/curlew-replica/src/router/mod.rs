@@ -44,6 +44,7 @@ use self::watches::AccessWatches;
 use crate::link_receiver::ServingState;
 use crate::peer_message::{MemberReport, StateHash};
 use crate::query_queue::QueryQueue;
+use crate::query_worker::UnconfirmedAccess;
 use crate::{
     AccessResults, ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, LinkReceiver,
     Measurement, Now, Outbox, Output, PeerMessage, Queue, ReplicaConfig, StateMachine,
@@ -67,6 +68,8 @@ pub enum RouterInput {
     OverlayDropped,
     /// A query worker has checked listeners' access.
     AccessChecked(AccessResults),
+    /// A query worker needs a read barrier before it refuses a listener.
+    ConfirmAccess(Box<UnconfirmedAccess>),
     /// The process is about to exit, so gateways should move to other nodes.
     BeginShutdown,
     /// The driver's periodic view of consensus.
@@ -435,6 +438,7 @@ impl StateMachine for Router {
             RouterInput::AccessChecked(results) => {
                 self.watches.handle_results(results, &self.version, outbox)
             }
+            RouterInput::ConfirmAccess(access) => self.confirm_access(now, access, outbox),
             RouterInput::BeginShutdown => {
                 self.is_shutting_down = true;
                 outbox.push(Output::Driver(DriverInput::BeginShutdown));

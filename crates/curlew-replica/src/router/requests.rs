@@ -15,7 +15,7 @@ use super::bulk::BulkRequest;
 use super::streams::HistoryRequest;
 use super::{Router, describe_reason};
 use crate::driver::AdminOperation;
-use crate::query_worker::{QueryRequest, QueryWork};
+use crate::query_worker::{QueryRequest, QueryWork, UnconfirmedAccess};
 use crate::route::{Route, choose_call_route, choose_join_route, choose_read_route};
 use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress};
 
@@ -48,16 +48,20 @@ enum RequestKind {
     },
     Bulk(BulkRequest),
     Refusal(Box<UnconfirmedRefusal>),
+    Access(Box<UnconfirmedAccess>),
+}
+
+fn measure_join(rooms: &[RoomAddress], query: Option<&(Arc<str>, Arguments)>) -> usize {
+    let room_bytes: usize = rooms.iter().map(|room| room.len()).sum();
+    room_bytes + query.map_or(0, |(_, arguments)| arguments.payload.0.len())
 }
 
 impl Request {
     fn compute_usage(&self) -> Usage {
         let (auth, size_bytes) = match &self.kind {
             RequestKind::Call(call) => (&call.auth, call.arguments.payload.0.len()),
-            RequestKind::Authorize { auth, rooms, query, .. } => {
-                let room_bytes: usize = rooms.iter().map(|room| room.len()).sum();
-                (auth, room_bytes + query.as_ref().map_or(0, |(_, arguments)| arguments.payload.0.len()))
-            }
+            RequestKind::Authorize { auth, rooms, query, .. } => (auth, measure_join(rooms, query.as_ref())),
+            RequestKind::Access(access) => (&access.auth, measure_join(&access.rooms, access.call.as_ref())),
             RequestKind::Refusal(refusal) => {
                 let mutation = &refusal.received.mutation;
                 (&mutation.auth, mutation.arguments.payload.0.len())
@@ -72,6 +76,7 @@ impl Request {
         match self.kind {
             RequestKind::Call(_) => outbox.refuse(self.address, error),
             RequestKind::Refusal(_) => outbox.redirect(self.address, false),
+            RequestKind::Access(access) => access.work.refuse(error, outbox),
             RequestKind::Authorize { .. } => outbox.refuse_authorization(self.address, error),
             RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => outbox.refuse_admin(self.address, error),
         }
@@ -121,8 +126,16 @@ impl Router {
                 let auth = Arc::clone(&job.checks[0].auth);
                 let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
                 let (work, share) = (QueryWork::Access(job), Share::Joins);
-                let request =
-                    QueryRequest { work, share, version, time_ms, auth, rooms: Vec::new(), call: None };
+                let request = QueryRequest {
+                    work,
+                    share,
+                    version,
+                    time_ms,
+                    auth,
+                    rooms: Vec::new(),
+                    call: None,
+                    is_time_confirmed: false,
+                };
                 return self.submit_job(now, request, outbox);
             }
             LinkRequest::ReportLoad(load) => {
@@ -232,6 +245,12 @@ impl Router {
         self.follow_route(now, Route::Wait(None), request, outbox);
     }
 
+    /// Runs the rules of `access` again after a read barrier.
+    pub(super) fn confirm_access(&mut self, now: Now, access: Box<UnconfirmedAccess>, outbox: &mut Outbox) {
+        let request = Request { address: access.work.get_address(), kind: RequestKind::Access(access) };
+        self.accept_request(now, request, outbox);
+    }
+
     fn choose_route(&self, request: &Request, passed_barrier: bool) -> Route {
         match &request.kind {
             RequestKind::Call(call) => choose_call_route(&self.version, call, passed_barrier),
@@ -239,9 +258,16 @@ impl Router {
                 let query = query.as_ref().map(|(name, arguments)| (&**name, arguments));
                 choose_join_route(&self.version, auth, rooms, query, *after, passed_barrier)
             }
-            RequestKind::ReadLog { .. } | RequestKind::Bulk(_) | RequestKind::Refusal(_) => {
-                choose_read_route(&self.version, None, passed_barrier)
+            RequestKind::Access(access) if access.epoch != self.version.epoch() => Route::Refuse(
+                CallError::system(SystemCode::Unavailable, "the epoch changed during the request"),
+            ),
+            RequestKind::Access(access) if matches!(access.work, QueryWork::Authorize(_)) => {
+                choose_join_route(&self.version, &access.auth, &[], None, None, passed_barrier)
             }
+            RequestKind::ReadLog { .. }
+            | RequestKind::Bulk(_)
+            | RequestKind::Refusal(_)
+            | RequestKind::Access(_) => choose_read_route(&self.version, None, passed_barrier),
         }
     }
 
@@ -284,7 +310,30 @@ impl Router {
                 // The gateway sends `joined` only once its frontier has reached the version.
                 self.streams.send_frontier(address.link, outbox);
                 let (work, share) = (QueryWork::Authorize(address), Share::Joins);
-                QueryRequest { work, share, version, time_ms, auth, rooms, call: query }
+                QueryRequest {
+                    work,
+                    share,
+                    version,
+                    time_ms,
+                    auth,
+                    rooms,
+                    call: query,
+                    is_time_confirmed: false,
+                }
+            }
+            RequestKind::Access(access) => {
+                self.streams.send_frontier(address.link, outbox);
+                let UnconfirmedAccess { work, time_ms, auth, rooms, call, .. } = *access;
+                QueryRequest {
+                    work,
+                    share: Share::Joins,
+                    version,
+                    time_ms,
+                    auth,
+                    rooms,
+                    call,
+                    is_time_confirmed: true,
+                }
             }
             RequestKind::Refusal(refusal) => return self.send_refusal(now, *refusal, outbox),
             RequestKind::Bulk(request) => return self.dispatch_bulk_request(address, request, outbox),

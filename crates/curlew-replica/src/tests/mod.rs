@@ -150,6 +150,17 @@ const APPLICATION: &str = r#"
       access: "public",
       handler: (ctx) => ctx.tasks.schedule(spinWithTime, {}, { key: "timed", everyMs: 1_000 }),
     });
+    const hasLease = (ctx) => ctx.now < (ctx.db.get(counters, 1)?.count ?? 0) * 2 ** 50;
+    export const leasedRoom = room({ key: null, access: hasLease });
+    export const countedRoom = room({ key: null, access: (ctx) => ctx.db.get(counters, 1) !== null });
+    export const useLease = mutation({
+      access(ctx) {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        return hasLease(ctx);
+      },
+      handler() {},
+    });
     export const denySlowly = mutation({
       access() {
         console.log("slow");

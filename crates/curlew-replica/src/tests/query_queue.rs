@@ -29,6 +29,7 @@ fn submit_jobs(queue: &QueryQueue, now: Duration, subject: &str, job_count: usiz
         auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
         rooms: Vec::new(),
         call: None,
+        is_time_confirmed: false,
     };
     queue.submit(now, (0..job_count).map(create_request), &mut Outbox::new("n1".into()));
 }
@@ -104,6 +105,7 @@ fn the_refusals_of_one_authorization_keep_only_their_codes_past_a_size() {
         interpreter: &mut Interpreter::new(TestHost(|_: &str| {})),
         random: &mut ChaCha8Rng::seed_from_u64(1),
         blamed_work: &BlamedWork::default(),
+        has_timed_refusal: false,
     };
     let (refused, _) = evaluator.check_rooms(&Auth::ANONYMOUS, &vec!["missing".into(); 100_000]).unwrap();
     let [first, last] = [0, 99_999].map(|index| &refused[index].1);

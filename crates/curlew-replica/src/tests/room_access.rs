@@ -70,6 +70,7 @@ fn run_job(
         auth,
         rooms: Vec::new(),
         call: None,
+        is_time_confirmed: false,
     };
     let mut outbox = Outbox::new("n1".into());
     queue.submit(Duration::ZERO, std::iter::once(request), &mut outbox);

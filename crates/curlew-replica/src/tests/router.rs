@@ -1,18 +1,23 @@
 //! The router of a cluster of one node.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::access::{AccessCheck, AccessRequest, AccessResponse, AccessVerdict, GrantId};
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::link::{Call, CallMode, LinkRequest, MemberStatus, Role};
-use curlew_state::StateConfig;
+use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse, MemberStatus, Role};
+use curlew_state::{StateConfig, Version};
 use curlew_types::limits::MAX_PENDING_BYTES;
 use curlew_types::{Arguments, Auth, Dialect, Epoch, LogIndex, NodeName, Payload, Term};
 
-use super::{create_call, create_now, create_state};
+use super::executor::Leader;
+use super::slow_calls::{create_interpreter, create_json_call};
+use super::{create_call, create_now, create_state, receive_call};
 use crate::router::ConsensusView;
 use crate::{
-    DriverInput, ExecutorInput, LinkId, Outbox, Output, ReplicaConfig, Router, RouterInput, StateMachine,
+    DriverInput, ExecutorInput, LinkId, Outbox, Output, QueryWorker, ReplicaConfig, Router, RouterInput,
+    StateMachine,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -175,4 +180,74 @@ fn large_queries_that_wait_for_a_barrier_fill_only_their_callers_share() {
     assert_eq!(count_admitted(&mut router, "bob", 1), 1);
     run_router(&mut router, NOW, vec![RouterInput::BarrierReached(share_count as u64 + 1, LogIndex(1))]);
     assert_eq!(count_admitted(&mut router, "ann", 200), share_count);
+}
+
+/// Returns whether `request` is allowed, and the barriers that it took, on a node that applies `committed` only for a barrier.
+fn check_access_on_stale_node(request: LinkRequest, committed: &Version) -> (bool, usize) {
+    let mut router = start_router();
+    let queue = router.get_receiver().get_query_queue().clone();
+    let mut worker = QueryWorker::new(queue, create_interpreter(Rc::default()), [0; 32]);
+    let start = LinkRequest::StartStream { after: None, is_movable: false };
+    let (mut inputs, mut barrier_count) = (vec![RouterInput::LinkRequests(LINK, vec![start, request])], 0);
+    for _ in 0..10 {
+        let mut outputs = run_router(&mut router, NOW, std::mem::take(&mut inputs));
+        let mut outbox = Outbox::new("n1".into());
+        (0..3).for_each(|_| _ = worker.run_step(create_now(NOW), &mut outbox));
+        outputs.extend(outbox.drain());
+        for output in outputs {
+            match output {
+                Output::Router(input) => inputs.push(input),
+                Output::Driver(DriverInput::RequestBarrier(id)) => {
+                    barrier_count += 1;
+                    let (version, index) = (committed.clone(), LogIndex(2));
+                    inputs.push(RouterInput::Applied { version, index, records: None });
+                    inputs.push(RouterInput::BarrierReached(id, index));
+                }
+                Output::Link(_, LinkResponse::Authorized { result, .. }) => {
+                    return (result.unwrap().refused.is_empty(), barrier_count);
+                }
+                Output::Link(_, LinkResponse::Access(AccessResponse::Checked { verdicts, .. })) => {
+                    return match verdicts[..] {
+                        [AccessVerdict::Watched] => (true, barrier_count),
+                        [AccessVerdict::Refused(..)] => (false, barrier_count),
+                        _ => panic!("expected a final verdict, got {verdicts:?}"),
+                    };
+                }
+                _ => {}
+            }
+        }
+    }
+    panic!("the request got no answer")
+}
+
+#[test]
+fn a_room_refusal_that_read_the_time_is_decided_after_a_barrier() {
+    let stale = create_state().publish();
+    let renewed = {
+        let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+        leader.grant_permit();
+        let call = create_json_call("add", 1, 1, r#"{"id":1,"line":""}"#);
+        leader.send_input(ExecutorInput::Calls(vec![receive_call(Duration::ZERO, call)]));
+        (0..2).for_each(|_| leader.run_step(Duration::ZERO));
+        leader.state.publish()
+    };
+    let (auth, after) = (Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS }), stale.cursor());
+    for (room, committed, expected) in [
+        ("leasedRoom", &renewed, (true, 1)),
+        ("leasedRoom", &stale, (false, 1)),
+        ("countedRoom", &renewed, (false, 0)),
+    ] {
+        let (auth, through) = (Arc::clone(&auth), after.position);
+        let check =
+            AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through, search: None };
+        let requests = [
+            LinkRequest::Access(AccessRequest::Check { id: 1, checks: vec![check], after }),
+            LinkRequest::Authorize { id: 1, auth, rooms: vec![room.into()], query: None, after: Some(after) },
+        ];
+        assert_eq!(
+            requests.map(|request| check_access_on_stale_node(request, committed)),
+            [expected; 2],
+            "{room}"
+        );
+    }
 }

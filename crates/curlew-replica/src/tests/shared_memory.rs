@@ -43,6 +43,7 @@ fn evaluate_rules<T>(interpreter: &mut Interpreter, evaluate: impl FnOnce(RuleEv
         interpreter,
         random,
         blamed_work: &Default::default(),
+        has_timed_refusal: false,
     })
 }
 
@@ -84,9 +85,10 @@ fn work_that_gets_no_memory_is_refused_or_postponed_and_leaves_no_record() {
             let check =
                 AccessCheck { grant: GrantId(1), auth, room: "largeRoom".into(), through, search: None };
             let job = AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: [check].into() };
-            let checked = evaluate_rules(&mut create_interpreter(Rc::default()).borrow_mut(), |evaluator| {
-                job.run(evaluator, &mut Default::default())
-            });
+            let checked =
+                evaluate_rules(&mut create_interpreter(Rc::default()).borrow_mut(), |mut evaluator| {
+                    job.run(&mut evaluator, &mut Default::default())
+                });
             assert!(matches!(checked.results[..], [(_, Err(AccessVerdict::Postponed))]));
         },
     ];

@@ -714,6 +714,19 @@ fn a_slow_denial_runs_once_on_a_worker() {
 }
 
 #[test]
+fn a_slow_denial_that_read_the_time_runs_again_only_if_its_rows_have_changed() {
+    for (row_id, expected) in [(1, (2, 0)), (2, (1, 1))] {
+        let mut leader = Leader::start();
+        let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
+        leader.send_call(Mutation { auth, ..create_json_call("useLease", 1, 1, "{}") });
+        leader.send_call(create_add(10, row_id));
+        let job_count = leader.run_jobs_until(Duration::from_secs(2));
+        assert_eq!((job_count, leader.refusals.len()), expected, "row {row_id}");
+        assert_eq!(leader.list_outcomes().contains(&(1, "null")), row_id == 1);
+    }
+}
+
+#[test]
 fn one_callers_slow_calls_do_not_send_another_callers_call_to_a_worker() {
     let mut leader = Leader::start();
     let create_line_call = |subject: &str, number, line: &str| Mutation {
