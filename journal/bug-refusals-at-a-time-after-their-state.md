@@ -17,7 +17,8 @@ so that a slow denial does not fall to the executor's thread. Running it again a
 
 **Cost.** Another run of an access function whose rows changed.
 
-**Test.** `a_slow_denial_that_read_the_time_runs_again_only_if_its_rows_have_changed`
+**Test.** `a_slow_denial_that_read_the_time_runs_again_only_if_its_rows_have_changed`. The finder's script passed the 1 s call limit in its set-up on a
+loaded machine, so it ran with a quarter of its loop and the same check: 4 of 5 calls were denied before the fix, and none after it.
 
 ## A room's rule on a node that is behind (VC1)
 
