@@ -1,4 +1,4 @@
-# A leader whose entries do not arrive keeps leading (VC3)
+# A leader whose entries do not arrive keeps leading
 
 **Found by** an independent model tester of the core.
 

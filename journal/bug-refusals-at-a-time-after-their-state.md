@@ -1,11 +1,11 @@
-# Access is refused at a time that is later than the state (VC1, VC2)
+# Access is refused at a time that is later than the state
 
 **Found by** an independent model tester of the core.
 
 Both rules were `shift.endMs > ctx.now`, and the shift was extended before its end. Each refusal combined the state before the extension with a time after the old end,
 which never existed together.
 
-## A slow mutation (VC2)
+## A slow mutation
 
 **How it showed.** A mutation of 0.5 s got a final `access_denied` without any fault.
 
@@ -20,7 +20,7 @@ so that a slow denial does not fall to the executor's thread. Running it again a
 **Test.** `a_slow_denial_that_read_the_time_runs_again_only_if_its_rows_have_changed`. The finder's script passed the 1 s call limit in its set-up on a
 loaded machine, so it ran with a quarter of its loop and the same check: 4 of 5 calls were denied before the fix, and none after it.
 
-## A room's rule on a node that is behind (VC1)
+## A room's rule on a node that is behind
 
 **How it showed.** A follower was cut off for 0.8 s around the old end. Its listeners got `left` with `access_denied`, and no further event.
 
