@@ -16,3 +16,11 @@ The delay before the next retry follows the run's time on the worker, so that bl
 
 **Tests.** In `curlew-replica`, `a_slow_task_at_the_data_limit_takes_only_a_trial_on_the_executors_thread`, `a_slow_call_at_the_data_limit_is_rejected_after_one_run_on_a_worker` and
 `a_slow_call_that_a_conflict_takes_within_the_data_limit_commits`. In `curlew-state`, `a_speculation_gets_the_verdict_of_a_serial_run_at_the_limits`.
+
+## The fix kept blocked tasks late (VE1)
+
+An independent model tester of the executor blocked many slow tasks, and then freed space. They stayed due long afterwards. A pass selects its retries before any has returned from a worker,
+and each then added ten times its run time to the declaration's delay: 40 tasks of 300 ms come to two minutes.
+
+The sum is now capped at one second, or at ten times the last run if that is longer. **Cost.** Many blocked slow tasks take a larger share of the workers than a tenth.
+**Test.** `the_delays_of_concurrent_slow_retries_do_not_add_up`, which fails without the cap.

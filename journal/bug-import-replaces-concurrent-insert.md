@@ -21,3 +21,6 @@ Batches name their table, but the guard above goes by its id, and an unknown id 
 Each batch now carries the id of every imported table, and the check and the leader refuse it if a name has another id. `ImportArguments` gains a field. No stored format changes.
 
 Test: `stopped_transfers::an_import_stops_if_a_deploy_gives_its_table_s_name_to_another_table`, which lost the insert without the fix.
+
+A model tester of that fix did the same with a field (VE4): after a rename and a new field under the old name, the remaining rows put their values into the new field, with exit code 0.
+A batch now carries the ids of its tables' fields too. Test: `an_import_stops_if_a_deploy_gives_a_field_s_name_to_another_field`, which misplaced the value without the fix.

@@ -19,3 +19,11 @@ catalog, and earlier code is not stored. So the leader refuses such a deploy unt
 
 **Cost.** One more command for that deploy. The check runs when the deploy is admitted, so it misses a pause that is set during its backfill.
 **Test.** `state::a_rollback_to_a_reused_name_does_not_start_a_paused_task`, which fails without the check.
+
+## Names were shifted (VE3)
+
+A model tester of that fix paused `a`, renamed `a` to `b` and `b` to `c` in one deploy, and rolled back. That drops `c` and keeps the paused `b`, so neither rule applied, and the paused code ran as the new `a`.
+Both rules now also cover a paused task that stays, if the deploy drops another and restores exactly the task names of a retained catalog. `b` stays paused too, and `curlew pause --list` shows it.
+
+A rollback of two swapped names changes no catalog, so it is a change of code to the cluster, and the pause stays with the name.
+**Test.** `state::a_rollback_of_shifted_names_does_not_start_a_paused_task`, which fails without the fix.

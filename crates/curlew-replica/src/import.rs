@@ -89,11 +89,27 @@ fn write_rows(
             format!("the import's arguments are invalid: {error}"),
         )
     };
-    let ImportArguments { replace, tables, deferred_targets, reserved_serials, initial_serials, table_ids } =
-        arguments.to_value().map_err(convert_error)?;
+    let ImportArguments {
+        replace,
+        tables,
+        deferred_targets,
+        reserved_serials,
+        initial_serials,
+        table_ids,
+        column_ids,
+    } = arguments.to_value().map_err(convert_error)?;
     for (name, id) in &table_ids {
         if find_table(transaction.catalog(), name)?.id != *id {
             let message = format!("a deploy has replaced the table {name:?} since the import began");
+            return Err(CallError::system(SystemCode::InvalidArguments, message));
+        }
+    }
+    for (table, field, id) in &column_ids {
+        if find_table(transaction.catalog(), table)?
+            .find_column_id(field)
+            .is_some_and(|current| current != *id)
+        {
+            let message = format!("a deploy has replaced the field {table}.{field} since the import began");
             return Err(CallError::system(SystemCode::InvalidArguments, message));
         }
     }

@@ -3,6 +3,8 @@
 //! A pause is stored by name, so it outlasts any deploy. The tasks of a paused declaration stay as they are, and
 //! the leader does not choose them.
 
+use std::collections::BTreeSet;
+
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Catalog, TaskSchema};
 
@@ -40,64 +42,67 @@ pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalo
     names.iter().for_each(|(_, new_name)| write_pause(trees, new_name, true));
 }
 
-fn list_dropped_paused_tasks<'a>(
+/// Lists the paused tasks whose code a deploy of `new` may move, each with a task of `new` that has one of its earlier
+/// names. That is so if the deploy drops the task, or drops another one and restores all task names of that time.
+/// `retained` lists the deployed catalogs.
+fn list_displaced_paused_tasks<'a>(
     store: &impl ReadStore,
-    current: &'a Catalog,
-    new: &Catalog,
-) -> Vec<&'a TaskSchema> {
-    current
-        .tasks()
-        .filter(|task| new.get_task_by_id(task.id).is_none() && is_paused(store, &task.name))
-        .collect()
+    (current, new): (&'a Catalog, &'a Catalog),
+    retained: impl Iterator<Item = Catalog>,
+) -> Vec<(&'a TaskSchema, &'a TaskSchema)> {
+    let is_dropped = |task: &TaskSchema| new.get_task_by_id(task.id).is_none();
+    let paused: Vec<_> = current.tasks().filter(|task| is_paused(store, &task.name)).collect();
+    let mut displaced = Vec::new();
+    if paused.is_empty() || !current.tasks().any(is_dropped) {
+        return displaced;
+    }
+    for catalog in retained {
+        let has_same_names = catalog.tasks().count() == new.tasks().count()
+            && catalog.tasks().all(|task| new.get_task(&task.name).is_some());
+        for &task in paused.iter().filter(|task| has_same_names || is_dropped(task)) {
+            let successor = catalog.get_task_by_id(task.id).and_then(|earlier| new.get_task(&earlier.name));
+            displaced.extend(
+                successor.filter(|successor| successor.id != task.id).map(|successor| (task, successor)),
+            );
+        }
+    }
+    displaced
 }
 
-/// Refuses a deploy of `new` that drops a paused task, and keeps an unpaused one under an earlier name of that task.
+/// Refuses a deploy of `new` that displaces a paused task, and keeps an unpaused one under an earlier name of that task.
 /// Catalogs do not show whether it is a rollback, which gives that name the paused code again.
 pub(crate) fn check_reused_paused_names(
     store: &impl ReadStore,
     (current, new): (&Catalog, &Catalog),
     retained: impl Iterator<Item = Catalog>,
 ) -> Result<(), String> {
-    let dropped = list_dropped_paused_tasks(store, current, new);
-    for catalog in retained.take(if dropped.is_empty() { 0 } else { usize::MAX }) {
-        for task in &dropped {
-            if let Some(TaskSchema { name, .. }) = catalog.get_task_by_id(task.id)
-                && let Some((before, after)) = current.get_task(name).zip(new.get_task(name))
-                && before.id == after.id
-                && !is_paused(store, name)
-            {
-                return Err(format!(
-                    "the deploy drops the paused task {}, which was named {name} before, and a rollback would start it under \
-                     that name; run `curlew pause {name}` first, and resume it after the deploy if it should run",
-                    task.name
-                ));
-            }
+    for (task, TaskSchema { id, name, .. }) in list_displaced_paused_tasks(store, (current, new), retained) {
+        if current.get_task(name).is_some_and(|kept| kept.id == *id) && !is_paused(store, name) {
+            return Err(format!(
+                "the paused task {} was named {name} before, and if this deploy is a rollback it would start under \
+                 that name; run `curlew pause {name}` first, and resume it after the deploy if it should run",
+                task.name
+            ));
         }
     }
     Ok(())
 }
 
-/// Returns the effects that move the pause of each task that a deploy of `new` drops to a task that it adds under one
-/// of the dropped task's earlier names, as the rollback of a rename does. `retained` lists the deployed catalogs.
+/// Returns the effects that move the pause of each task that a deploy of `new` displaces to a task that it adds under
+/// one of the displaced task's earlier names, as the rollback of a rename does.
 pub(crate) fn list_rollback_pause_effects<'a>(
     store: &impl ReadStore,
     (current, new): (&'a Catalog, &'a Catalog),
     retained: impl Iterator<Item = Catalog>,
 ) -> Vec<Effect<'a>> {
-    let mut dropped = list_dropped_paused_tasks(store, current, new);
-    let mut effects = Vec::new();
-    for catalog in retained.take(if dropped.is_empty() { 0 } else { usize::MAX }) {
-        dropped.retain(|task| {
-            let added = (catalog.get_task_by_id(task.id))
-                .and_then(|earlier| new.get_task(&earlier.name))
-                .filter(|added| current.get_task_by_id(added.id).is_none());
-            let Some(added) = added else { return true };
+    let (mut effects, mut moved_ids) = (Vec::new(), BTreeSet::new());
+    for (task, added) in list_displaced_paused_tasks(store, (current, new), retained) {
+        if current.get_task_by_id(added.id).is_none() && moved_ids.insert(task.id) {
             if new.get_task(&task.name).is_none() && new.get_procedure(&task.name).is_none() {
                 effects.push(Effect::SetPaused { name: &task.name, is_paused: false });
             }
             effects.push(Effect::SetPaused { name: &added.name, is_paused: true });
-            false
-        });
+        }
     }
     effects
 }

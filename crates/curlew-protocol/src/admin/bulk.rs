@@ -5,7 +5,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use curlew_types::{IndexId, Seq, TableId};
+use curlew_types::{ColumnId, IndexId, Seq, TableId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The built-in, admin-only mutation that writes rows. It takes [`ImportArguments`]. If a row is
@@ -223,4 +223,7 @@ pub struct ImportArguments {
     /// another table.
     #[serde(default)]
     pub table_ids: Vec<(String, TableId)>,
+    /// The same for fields: the table's name, the field's name and its id.
+    #[serde(default)]
+    pub column_ids: Vec<(String, String, ColumnId)>,
 }

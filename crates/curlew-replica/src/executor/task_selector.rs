@@ -300,8 +300,11 @@ impl TaskSelector {
         declaration.blocked.insert(task.position.clone());
         if task.order == TaskOrder::Retry {
             let delay_us = run_time.as_micros() as u64 * RETRY_DELAY_FACTOR;
-            declaration.next_retry_us =
-                declaration.next_retry_us.max(time_ms.saturating_mul(1_000)).saturating_add(delay_us);
+            let time_us = time_ms.saturating_mul(1_000);
+            // Many slow retries can have been selected together, and the sum of their delays would be minutes.
+            let total_delay_us = declaration.next_retry_us.saturating_sub(time_us) + delay_us;
+            let max_delay_us = delay_us.max(MIN_RETRY_DELAY_MS * 1_000);
+            declaration.next_retry_us = time_us.saturating_add(total_delay_us.min(max_delay_us));
         }
     }
 
@@ -322,6 +325,22 @@ impl TaskSelector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_delays_of_concurrent_slow_retries_do_not_add_up() {
+        let mut selector = TaskSelector::default();
+        let create_task = |run_at_ms| SelectedTask {
+            position: TaskPosition::before_time(run_at_ms),
+            handler: TaskId(1),
+            order: TaskOrder::Retry,
+        };
+        for run_at_ms in 0..40 {
+            selector.block_task(&create_task(run_at_ms), 5_000, Duration::from_millis(300));
+        }
+        let declaration = selector.declarations.get_mut(&TaskId(1)).unwrap();
+        let mut count_retries = |time_ms| std::iter::from_fn(|| declaration.pop_retry(time_ms)).count();
+        assert_eq!([count_retries(7_999), count_retries(8_000)], [1, 39]);
+    }
 
     #[test]
     fn a_blocked_task_is_not_retried_before_it_is_due_after_cluster_time_has_moved_back() {

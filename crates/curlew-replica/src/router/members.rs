@@ -18,13 +18,21 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(MAJORITY_TIMEOUT_MS);
 /// A confirmed estimate takes a peer's only if that is further ahead than this, which exceeds any rounding error.
 /// Otherwise two nodes would raise each other's estimates without end.
 const MAX_ESTIMATE_LAG_MS: u64 = 10;
+/// For this long after its confirmation, an estimate may rest on delayed reports alone.
+const SETTLING_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Members {
     reports: BTreeMap<NodeName, ReceivedReport>,
     clock: Option<ClockOffset>,
-    /// Whether `clock` continues an estimate that more than one clock has supported.
-    is_clock_confirmed: bool,
+    /// Set if `clock` continues an estimate that more than one clock has supported.
+    confirmation: Option<Confirmation>,
+}
+
+struct Confirmation {
+    confirmed_at: Duration,
+    /// The highest estimate since then.
+    max_clock: ClockOffset,
 }
 
 struct ReceivedReport {
@@ -64,10 +72,17 @@ impl Members {
             Some(ClockOffset::new(received.report.confirmed_time_ms?, received.received_at))
         };
         let peer_estimate = reports().filter_map(read_estimate).max();
-        let previous = if self.is_clock_confirmed {
+        let previous = if let Some(Confirmation { confirmed_at, max_clock }) = self.confirmation {
             // Delayed reports can have lowered this estimate. No delay raises a peer's.
             let max_time_ms = previous.to_time_ms(now).saturating_add(MAX_ESTIMATE_LAG_MS);
-            peer_estimate.filter(|estimate| estimate.to_time_ms(now) > max_time_ms).unwrap_or(previous)
+            let estimate =
+                peer_estimate.filter(|estimate| estimate.to_time_ms(now) > max_time_ms).unwrap_or(previous);
+            // A fast clock rate does, so a peer only restores what this estimate has lost.
+            if now < confirmed_at + SETTLING_DURATION {
+                estimate
+            } else {
+                estimate.min(max_clock.max(previous))
+            }
         } else if let Some(peer_estimate) = peer_estimate {
             previous.max(peer_estimate)
         } else {
@@ -83,14 +98,18 @@ impl Members {
         };
         if let Some(median) = choose_median(&mut samples, voter_count, previous) {
             self.clock = Some(median);
-            self.is_clock_confirmed |= peer_estimate.is_some() || is_median_confirmed(&samples);
+            if let Some(Confirmation { max_clock, .. }) = &mut self.confirmation {
+                *max_clock = median.max(*max_clock);
+            } else if peer_estimate.is_some() || is_median_confirmed(&samples) {
+                self.confirmation = Some(Confirmation { confirmed_at: now, max_clock: median });
+            }
         }
         self.clock
     }
 
     /// Returns the cluster time at `now`, if no single wrong clock can have determined the estimate.
     pub fn get_confirmed_time_ms(&self, now: Duration) -> Option<u64> {
-        self.clock.filter(|_| self.is_clock_confirmed).map(|clock| clock.to_time_ms(now))
+        self.clock.filter(|_| self.confirmation.is_some()).map(|clock| clock.to_time_ms(now))
     }
 
     /// Returns the least size limit of the voters if that is not `current`. While a voter is silent, the limit
@@ -305,6 +324,38 @@ mod tests {
             assert!(compute_error_with_peer_ms(&mut members, elapsed_ms, -3_600_000, [-5_000, -5_000]) <= 0);
         }
         assert_eq!(compute_error_with_peer_ms(&mut members, 2_100, -3_600_000, [0, 0]), 0);
+    }
+
+    #[test]
+    fn an_estimate_that_started_from_a_delayed_report_recovers() {
+        let mut members = Members::default();
+        assert_eq!(compute_error_with_peer_ms(&mut members, 0, -3_600_000, [-5_000, -5_000]), -5_000);
+        assert_eq!(compute_error_with_peer_ms(&mut members, 100, -3_600_000, [0, 0]), 0);
+    }
+
+    #[test]
+    fn a_peer_whose_clock_rate_is_fast_does_not_advance_cluster_time() {
+        let mut members = Members::default();
+        for elapsed_ms in (0..60_000_u64).step_by(100) {
+            let peer_error_ms = elapsed_ms.saturating_sub(10_000).cast_signed() / 20;
+            assert_eq!(compute_error_with_peer_ms(&mut members, elapsed_ms, 0, [peer_error_ms; 2]), 0);
+        }
+    }
+
+    /// The same reports arise if this node's rate is right and the peer's is slow.
+    #[test]
+    #[should_panic(expected = "known issue: with one voter down, a node follows its own fast clock rate")]
+    fn a_node_whose_clock_rate_is_fast_does_not_advance_cluster_time() {
+        let mut members = Members::default();
+        for elapsed_ms in (0..60_000_u64).step_by(100) {
+            // Errors are relative to this node's clock, so the peer's is that of the true time.
+            let peer_error_ms = -elapsed_ms.cast_signed() / 20;
+            assert!(
+                compute_error_with_peer_ms(&mut members, elapsed_ms, 0, [peer_error_ms; 2])
+                    < peer_error_ms + 1_000,
+                "known issue: with one voter down, a node follows its own fast clock rate"
+            );
+        }
     }
 
     #[test]

@@ -171,6 +171,33 @@ fn a_rollback_to_a_reused_name_does_not_start_a_paused_task() {
 }
 
 #[test]
+fn a_rollback_of_shifted_names_does_not_start_a_paused_task() {
+    let declare_tasks = |names: &[(&str, Option<&str>)]| {
+        let mut manifest = create_manifest();
+        let tasks = manifest["tasks"].as_array_mut().unwrap();
+        let template = tasks.remove(0);
+        for (name, former_name) in names {
+            let mut task = template.clone();
+            (task["name"], task["renamedFrom"]) = (json!(name), json!(former_name));
+            tasks.push(task);
+        }
+        manifest
+    };
+    let original = [("expire", None), ("second", None)];
+    // The second deploy is no rollback: it drops nothing, and adds a task under the free name.
+    let extended = [("expire", None), ("second", None), ("third", None)];
+    for (names, is_paused) in [(&original[..], true), (&extended[..], false)] {
+        let mut fixture = Fixture::new();
+        fixture.deploy(declare_tasks(&original), &[]).unwrap();
+        let arguments = curlew_types::Payload::from_value(&json!({ "name": "expire" })).unwrap();
+        fixture.execute(|transaction| transaction.run_builtin("$pause", &arguments)).unwrap();
+        fixture.deploy(declare_tasks(&[("second", Some("expire")), ("third", Some("second"))]), &[]).unwrap();
+        fixture.deploy(declare_tasks(names), &[]).unwrap();
+        assert_eq!(fixture.drain().begin(0).check_not_paused("expire").is_err(), is_paused);
+    }
+}
+
+#[test]
 fn a_rollback_does_not_repeat_a_rename_whose_former_name_was_reused_later() {
     for (pointer, index, prefix) in DECLARATIONS {
         let (mut fixture, (mut renaming, _)) = (Fixture::new(), rename_to_legacy(pointer, index));

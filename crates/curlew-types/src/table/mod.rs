@@ -133,6 +133,12 @@ impl TableSchema {
         self.columns.iter().filter(|column| !column.is_dropped)
     }
 
+    /// Returns the id of the live column named `name`.
+    pub fn find_column_id(&self, name: &str) -> Option<ColumnId> {
+        let index = self.columns.iter().position(|column| !column.is_dropped && *column.name == *name)?;
+        Some(ColumnId(index as u32))
+    }
+
     /// Returns the column with `id`, which this table's indexes and primary key refer to.
     pub fn get_column(&self, id: ColumnId) -> &Column {
         let index = id.0 as usize;
@@ -167,11 +173,7 @@ impl TableSchema {
 
     /// Returns the ids of the live columns `names`, which manifest validation has checked.
     pub(crate) fn resolve_columns(&self, names: &[Name]) -> Vec<ColumnId> {
-        let resolve_column = |name: &Name| {
-            let index = self.columns.iter().position(|column| !column.is_dropped && column.name == *name);
-            ColumnId(index.expect("a key's fields are declared") as u32)
-        };
-        names.iter().map(resolve_column).collect()
+        names.iter().map(|name| self.find_column_id(name).expect("a key's fields are declared")).collect()
     }
 
     /// Prepends the table's name to the path of `error`.

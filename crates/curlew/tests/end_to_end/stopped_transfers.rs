@@ -240,6 +240,25 @@ fn an_import_stops_if_a_deploy_gives_its_table_s_name_to_another_table() {
 }
 
 #[test]
+fn an_import_stops_if_a_deploy_gives_a_field_s_name_to_another_field() {
+    let declare_table =
+        |fields| format!("export const notes = table({{ id: t.int(), {fields} }}, {{ primaryKey: 'id' }});");
+    let importer = Importer::start_with_source(&declare_table("text: t.nullable(t.string())"));
+    let proxy = BlockingProxy::start(&importer, |sent| sent.starts_with(b"GET"));
+    let path = importer.directory.path().join("notes.csv");
+    std::fs::write(&path, "id,text\n1,imported").unwrap();
+    let arguments = ["import", "notes", path.to_str().unwrap()];
+    let mut import = proxy.spawn_until_blocked(importer.create_command_for_url(&proxy.url, &arguments));
+    let fields = "old: t.nullable(t.string()).renamedFrom('text'), text: t.nullable(t.string())";
+    deploy_source(&importer.cluster, &declare_table(fields), &[]).unwrap();
+    proxy.release_connections();
+    let exit_status = import.wait_for_exit();
+    assert_eq!(importer.export_table("notes"), "");
+    assert!(!exit_status.success());
+    assert_contains(import.wait_for_notice("line 2: "), "a deploy has replaced the field notes.text");
+}
+
+#[test]
 fn a_cycle_within_the_limits_of_a_call_commits_in_one_record() {
     let importer = Importer::start_with_source(PEOPLE_TABLE);
     let text = format_lines(4000, |id| json!({ "id": id, "manager": id % 4000 + 1 }));

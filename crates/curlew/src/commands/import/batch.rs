@@ -9,7 +9,7 @@ use bytes::Bytes;
 use curlew_protocol::admin::ImportArguments;
 use curlew_protocol::codec::{decode_link_message, encode_link_message};
 use curlew_types::msgpack::{self, PendingHeader, Reader};
-use curlew_types::{CallError, Dialect, Payload, TableId, Type};
+use curlew_types::{CallError, Column, Dialect, Payload, TableId, Type};
 use serde::{Deserialize, Serialize};
 
 use super::header::Header;
@@ -143,6 +143,14 @@ impl BatchBuilder {
         if locations.is_empty() {
             return Ok(None);
         }
+        let schemas = inputs.files.iter().map(|file| &file.schema);
+        let column_ids = (schemas.filter(|schema| tables.iter().any(|(name, _)| **name == *schema.name)))
+            .flat_map(|schema| {
+                schema.columns().filter_map(|Column { name, .. }| {
+                    Some((schema.name.to_string(), name.to_string(), schema.find_column_id(name)?))
+                })
+            })
+            .collect();
         let tables = tables.into_iter().map(|(name, rows)| (name, rows.into())).collect();
         let guarded_files = inputs.files.iter().filter(|file| inputs.replace && file.schema.has_serial_key());
         let arguments = Payload::from_value(&ImportArguments {
@@ -153,6 +161,7 @@ impl BatchBuilder {
                 .iter()
                 .map(|file| (file.schema.name.to_string(), file.schema.id))
                 .collect(),
+            column_ids,
             tables,
             deferred_targets,
             ..Default::default()
