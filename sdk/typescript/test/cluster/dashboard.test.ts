@@ -143,22 +143,22 @@ test("a gap notice reloads the board, and stored markup is shown as text", async
 });
 
 test("the feed is emptied when a reload finds no zones", async () => {
-  let removeZones: (() => void) | undefined;
-  const { page } = await openDashboard((page) => {
-    let hasZones = true;
-    return page.routeWebSocket(/\/v1\/ws$/, (socket) => {
-      removeZones = () => {
-        hasZones = false;
-        socket.send(JSON.stringify({ gap: { rooms: ["zoneList"], reason: "history_expired", seq: 1 } }));
-      };
+  let hasZones = true;
+  const { page } = await openDashboard((page) =>
+    page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+      // Each connection gets the notice, because the page can leave one before it has read it.
+      let hasSentGap = false;
       socket.connectToServer().onMessage((message) => {
         const frame = JSON.parse(message as string);
         if (!hasZones && frame.joined?.result) frame.joined.result = [];
         socket.send(JSON.stringify(frame));
+        if (hasZones || hasSentGap || !frame.events) return;
+        hasSentGap = true;
+        socket.send(JSON.stringify({ gap: { rooms: ["zoneList"], reason: "history_expired", seq: 1 } }));
       });
-    });
-  });
-  removeZones?.();
+    }),
+  );
+  hasZones = false;
   await pollTexts(page, "#feed li").toEqual([]);
 });
 

@@ -29,19 +29,26 @@ beforeAll(async () => {
 
 afterAll(() => Promise.all([cluster?.stop(), otherCluster?.stop(), rotatedCluster?.stop()]));
 
-/** Submits a mutation that commits while its reply is lost. The client can open no other connection. */
-async function commitWithoutReply(client: TestedClient): Promise<{ outcome: Promise<unknown> }> {
+/**
+ * Submits a mutation that commits while its reply is lost. The client can open no other connection.
+ * It stops waiting for the commit once `shouldAbort` returns true.
+ */
+async function commitWithoutReply(
+  client: TestedClient,
+  shouldAbort = () => false,
+): Promise<{ outcome: Promise<unknown>; isCommitted: boolean }> {
   await client.listValues();
   for (const proxy of client.proxies) proxy.isRefusing = true;
   for (const link of client.listLinks()) link.dropsReplies = true;
   const value = client.appendedCount++;
   const outcome = client.appendValue(value).catch((error) => error);
-  await vi.waitFor(
-    async () => expect(await client.callDirectly("listValues")).toContain(value),
-    WAIT_OPTIONS,
-  );
+  const isCommitted = await vi.waitFor(async () => {
+    const values = (await client.callDirectly("listValues")) as number[];
+    if (!shouldAbort()) expect(values).toContain(value);
+    return values.includes(value);
+  }, WAIT_OPTIONS);
   client.setReachable(false);
-  return { outcome };
+  return { outcome, isCommitted };
 }
 
 describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
@@ -189,10 +196,15 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
       token = await cluster.mintToken("3s");
       return token;
     };
-    const client = await TestedClient.start(name, cluster, context, { fetchToken });
-    const copy = await client.joinLedger();
-    const { outcome } = await commitWithoutReply(client);
-    client.fetchToken = async () => null;
+    // On a loaded machine the token can expire before the mutation is sent. A new client then repeats the setup.
+    const { client, copy, outcome } = await vi.waitUntil(async () => {
+      const client = await TestedClient.start(name, cluster, context, { fetchToken });
+      const copy = await client.joinLedger();
+      const isDisconnected = () => client.listLinks().every((link) => link.isClosed());
+      const { outcome, isCommitted } = await commitWithoutReply(client, isDisconnected);
+      client.fetchToken = async () => null;
+      return isCommitted && { client, copy, outcome };
+    }, WAIT_OPTIONS);
     const laterCalls = client.appendValues(2);
     const observer = await TestedClient.start(name, cluster, context, { token });
     expect(await observer.waitForStatus("closed")).toBe("token_expired");

@@ -29,6 +29,8 @@ export interface Link {
   dropsReplies: boolean;
   /** In both directions together. */
   forwardedBytes: number;
+  /** Whether its socket to the node has closed. */
+  isClosed(): boolean;
   /** Closes both of its sockets. */
   destroy(): void;
 }
@@ -64,6 +66,7 @@ export class NodeProxy {
       dropsRequests: false,
       dropsReplies: false,
       forwardedBytes: 0,
+      isClosed: () => node.destroyed,
       destroy: () => {
         this.links.delete(link);
         client.destroy();
