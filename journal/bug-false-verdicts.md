@@ -19,3 +19,4 @@ A string now contains only strings. `verdicts::a_false_assertion_fails_its_test`
 
 A later model tester of the operator's tools read that `toEqual` finds any two iterators equal, since they have no properties. `a_false_assertion_fails_its_test` confirmed it.
 Reading an iterator would consume it, so it now equals only itself, like a promise.
+That check first took any iterable with a property `next` for an iterator, so two equal pages with `next: null` differed. A model reviewer found it. `next` must now be a function, and `a_true_assertion_passes_its_test` has the case.

@@ -62,7 +62,8 @@ function formatValue(value: unknown): string {
 
 /** Returns whether the contents of `value` cannot be read without changing it, so that only the same object is equal. */
 function isOpaque(value: object): boolean {
-  const isIterator = "next" in value && (Symbol.iterator in value || Symbol.asyncIterator in value);
+  const hasNextMethod = "next" in value && typeof value.next === "function";
+  const isIterator = hasNextMethod && (Symbol.iterator in value || Symbol.asyncIterator in value);
   return isIterator || [Promise, WeakMap, WeakSet].some((kind) => value instanceof kind);
 }
 

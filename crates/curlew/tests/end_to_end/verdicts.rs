@@ -69,6 +69,7 @@ fn a_true_assertion_passes_its_test() {
         "expect(new Map([[1, 'x'], [2, 'y']])).toEqual(new Map([[2, 'y'], [1, 'x']]));",
         "expect(new Set([{ id: 1 }, { id: 2 }])).toEqual(new Set([{ id: 2 }, { id: 1 }]));",
         "expect(new Error('x')).toEqual(new Error('x'));",
+        "class Page { next = null; *[Symbol.iterator]() {} } expect(new Page()).toEqual(new Page());",
         "const rejected = Promise.reject(1); await 0; await rejected.catch(() => {});",
         "try { await (async () => { throw 1; })(); } catch {}",
     ];
