@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use curlew_gateway::GatewayConfig;
 use curlew_gateway::token::read_unix_time_ms;
-use curlew_protocol::link::UnavailableReason;
-use curlew_types::CallId;
+use curlew_types::{CallId, Seq};
 
 use crate::loopback::{HttpResponse, TestGateway, create_token, wait_until};
 
@@ -78,17 +77,13 @@ fn call_that_waited_in_the_accept_queue_is_refused() {
 fn call_that_a_shard_held_for_too_long_does_not_run() {
     let gateway = start_gateway(|config| config.shard_count = 1);
     assert_only_a_new_call_runs(&gateway);
-    gateway
-        .cluster
-        .lock()
-        .nodes
-        .iter_mut()
-        .for_each(|node| node.unavailable = Some(UnavailableReason::CatchingUp));
-    wait_until(|| gateway.send_request("GET /readyz", &[], b"").status == 503);
+    // The lock blocks the shard in its first attempt, which node 0 then redirects to the new leader.
+    let mut cluster = gateway.cluster.lock();
+    cluster.nodes[0].stopped_at = Some(Seq(0));
     let stream = gateway.connect();
     write_text(&stream, &format_request(CALL, "Connection: close\r\n"));
     thread::sleep(MAX_GAP * 3);
-    gateway.cluster.lock().nodes.iter_mut().for_each(|node| node.unavailable = None);
+    drop(cluster);
     assert_eq!(HttpResponse::read(stream).into_json().1["error"]["outcome"], "unknown");
     assert_only_a_new_call_runs(&gateway);
 }
