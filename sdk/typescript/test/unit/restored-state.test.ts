@@ -399,3 +399,13 @@ test("a client recovers the mutations that a store without a client was taking o
   await vi.advanceTimersByTimeAsync(2 * POLL_MS);
   expect(await commitNames(harness)).toEqual(["saved"]);
 });
+
+test.fails("known issue: a client recovers the mutations that another process took over without starting a client", async () => {
+  const storage = new TestStorage();
+  const harness = await startAnn(storage);
+  settleCall(harness.client.mutate("saved"));
+  await vi.advanceTimersByTimeAsync(10);
+  await ClientStore.open(shareStorage(storage), "key");
+  await vi.advanceTimersByTimeAsync(2 * POLL_MS);
+  expect(await commitNames(harness)).toEqual(["saved"]);
+});
