@@ -4,7 +4,7 @@
 //! has expired is *held*: its listener's stream stops ahead of the room's next event, and only if there is
 //! one. Those with an event waiting are checked at once, and the others at a bounded rate.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use curlew_protocol::access::{
@@ -32,6 +32,8 @@ const ORIGIN: Position = Position::end_of(Seq(0));
 struct Hold {
     through: Position,
     stage: Stage,
+    /// Its key in the queue of its stage. A check keeps it until it has a verdict, so no later check starves it.
+    queue_index: u64,
     /// Whether its check gets a request of its own, because a request with other checks has failed.
     is_isolated: bool,
     /// How far a node's search for its withdrawal has come.
@@ -83,8 +85,8 @@ pub(super) struct Grants {
     watched_grants: SecondaryMap<MembershipKey, GrantId>,
     watched_memberships: BTreeMap<GrantId, MembershipKey>,
     /// An entry of either queue is stale unless its membership is at that stage.
-    urgent_queue: VecDeque<MembershipKey>,
-    background_queue: VecDeque<MembershipKey>,
+    urgent_queue: BTreeMap<u64, MembershipKey>,
+    background_queue: BTreeMap<u64, MembershipKey>,
     background_budget: RateLimiter,
     requests: BTreeMap<RequestId, Vec<(GrantId, MembershipKey)>>,
     refusals: BTreeSet<(ConnectionId, MembershipKey)>,
@@ -96,6 +98,7 @@ pub(super) struct Grants {
     reset_position: Position,
     postponed_until: Duration,
     last_id: u64,
+    last_queue_index: u64,
 }
 
 impl Grants {
@@ -105,8 +108,8 @@ impl Grants {
             holds: HashMap::new(),
             watched_grants: SecondaryMap::new(),
             watched_memberships: BTreeMap::new(),
-            urgent_queue: VecDeque::new(),
-            background_queue: VecDeque::new(),
+            urgent_queue: BTreeMap::new(),
+            background_queue: BTreeMap::new(),
             background_budget: RateLimiter::new(checks_per_s, BACKGROUND_BURST_DURATION),
             requests: BTreeMap::new(),
             refusals: BTreeSet::new(),
@@ -115,6 +118,7 @@ impl Grants {
             reset_position: ORIGIN,
             postponed_until: Duration::ZERO,
             last_id: 0,
+            last_queue_index: 0,
         }
     }
 
@@ -183,19 +187,25 @@ impl Grants {
         }
     }
 
+    /// Queues a new check last, and an unfinished one at its previous index. A node that has time for only a part
+    /// of a request runs its first checks, so the oldest check always advances.
     fn queue_check(&mut self, membership: MembershipKey, through: Position, is_urgent: bool) {
         let (stage, queue) = if is_urgent {
             (Stage::Urgent, &mut self.urgent_queue)
         } else {
             (Stage::Background, &mut self.background_queue)
         };
-        queue.push_back(membership);
-        let search = self.holds.get(&membership).and_then(|hold| hold.search);
-        self.holds.insert(membership, Hold { through, stage, is_isolated: false, search });
+        self.last_queue_index += 1;
+        let (queue_index, search) = self
+            .holds
+            .get(&membership)
+            .map_or((self.last_queue_index, None), |hold| (hold.queue_index, hold.search));
+        queue.insert(queue_index, membership);
+        self.holds.insert(membership, Hold { through, stage, queue_index, is_isolated: false, search });
         // Stale entries must not accumulate behind a slow queue.
         if self.background_queue.len() > 2 * self.holds.len() + MAX_CHECKS_PER_REQUEST {
             let mut seen = BTreeSet::new();
-            self.background_queue.retain(|key| {
+            self.background_queue.retain(|_, key| {
                 matches!(self.holds.get(key), Some(Hold { stage: Stage::Background, .. }))
                     && seen.insert(*key)
             });
@@ -204,12 +214,13 @@ impl Grants {
 
     /// Records that an event has arrived for `membership`, whose check must then wait no longer.
     pub fn prioritize_check(&mut self, membership: MembershipKey) {
-        match self.holds.get_mut(&membership).map(|hold| &mut hold.stage) {
-            Some(stage @ Stage::Background) => {
-                *stage = Stage::Urgent;
-                self.urgent_queue.push_back(membership);
+        match self.holds.get_mut(&membership) {
+            Some(Hold { stage: stage @ Stage::Background, queue_index, .. }) => {
+                self.last_queue_index += 1;
+                (*stage, *queue_index) = (Stage::Urgent, self.last_queue_index);
+                self.urgent_queue.insert(*queue_index, membership);
             }
-            Some(Stage::Checking { is_urgent, .. }) => *is_urgent = true,
+            Some(Hold { stage: Stage::Checking { is_urgent, .. }, .. }) => *is_urgent = true,
             _ => {}
         }
     }
@@ -304,12 +315,12 @@ impl Grants {
         let queue = if is_urgent { &mut self.urgent_queue } else { &mut self.background_queue };
         let mut memberships = Vec::new();
         while memberships.len() < MAX_CHECKS_PER_REQUEST
-            && let Some(membership) = queue.pop_front()
+            && let Some((queue_index, membership)) = queue.pop_first()
         {
             let Some(Hold { stage, is_isolated, .. }) = self.holds.get_mut(&membership) else { continue };
             if matches!((&stage, is_urgent), (Stage::Urgent, true) | (Stage::Background, false)) {
                 if *is_isolated && !memberships.is_empty() {
-                    queue.push_front(membership);
+                    queue.insert(queue_index, membership);
                     break;
                 }
                 self.last_id += 1;
@@ -358,7 +369,9 @@ impl Grants {
                     // The check may have judged the new token, while the old one allowed the events before the refresh.
                     let seq = refresh_position.map_or(seq, |position| seq.max(position.seq));
                     let stage = Stage::Refused(Box::new(Refusal { error, seq }));
-                    self.holds.insert(membership, Hold { through, stage, is_isolated: false, search: None });
+                    self.holds
+                        .entry(membership)
+                        .and_modify(|hold| (hold.through, hold.stage) = (through, stage));
                     self.refusals.insert((connection, membership));
                 }
                 AccessVerdict::Postponed => {
@@ -394,5 +407,51 @@ impl Grants {
             _ => unreachable!("a refused membership stays refused until it ends"),
         };
         refusals.map(describe_refusal).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::{Auth, Epoch};
+    use slotmap::SlotMap;
+
+    use super::*;
+
+    /// The node runs only the first check of each request, and a write expires that verdict at once.
+    #[test]
+    fn every_postponed_check_gets_a_verdict_while_writes_continue() {
+        for count in [2, MAX_CHECKS_PER_REQUEST + 1, 3 * MAX_CHECKS_PER_REQUEST] {
+            let (mut grants, mut memberships) = (Grants::new(1), SlotMap::<MembershipKey, ()>::with_key());
+            (0..count).for_each(|_| grants.expire_membership(memberships.insert(()), ORIGIN, true));
+            let frontier = Cursor::end_of(Epoch::default(), Seq(1));
+            let create_check = |_, grant, through| AccessCheck {
+                grant,
+                auth: Auth::ANONYMOUS.into(),
+                room: "a".into(),
+                through,
+                search: None,
+            };
+            let get_member = |_| Member {
+                connection: ConnectionId::default(),
+                has_unread: true,
+                is_suspended: false,
+                refresh_position: None,
+            };
+            for now in (0..count as u32).map(|round| round * POSTPONEMENT_DELAY) {
+                let requests =
+                    Vec::from_iter(std::iter::from_fn(|| grants.take_request(now, frontier, create_check)));
+                for request in requests {
+                    let AccessRequest::Check { id, checks, .. } = request else {
+                        panic!("no grant is watched")
+                    };
+                    let mut verdicts = vec![AccessVerdict::Postponed; checks.len()];
+                    verdicts[0] = AccessVerdict::AllowedThrough(Seq(1));
+                    grants.handle_verdicts(now, id, verdicts, get_member);
+                }
+            }
+            let starved_count =
+                memberships.keys().filter(|&key| grants.get_hold(&[key]) == Some(ORIGIN)).count();
+            assert_eq!(starved_count, 0, "of {count} memberships");
+        }
     }
 }
