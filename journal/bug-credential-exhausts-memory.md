@@ -14,25 +14,18 @@ No limit closes a link now. Each is for the node as a whole, and for every kind 
 
 | What | Limit | Past it |
 |---|---|---|
-| Subscriptions | An eighth of the memory | The node refuses the one `Subscribe`, and the gateway fails the joins that name its rooms with `overloaded`. |
 | Access watches | A sixteenth. In its last quarter, a watch covers whole tables and indexes, and so is small. | The verdict covers only the version that it read. The gateway already handles that: it checks again before each event, and in the background. |
 | History reads that wait for the stream | 16 MiB | `AnswerDiscarded`, after which the gateway asks again. |
 | The router's mailbox | 4 MiB of encoded requests for each link | The link's reader waits until the router has handled them. |
 
 A first version did not widen watches. In the tester's case of 28,000 memberships whose rule reads 60 rows, most then had none, and their checks delayed events by 7 s. With widening, the longest delay is 250 ms.
 
-A node cannot tell which user a subscription serves. So `Subscribe` says what its caller's rooms hold in the gateway, and the node applies the rule of every other pool: a caller may hold three times
-what is free. One user is therefore refused while the others still join.
+A limit on subscriptions [let one user get others refused](bug-subscription-limit-refuses-others.md), so it was undone. They are unbounded again.
 
-A gateway that moves to a fuller node has some of its subscriptions refused. Before its stream starts, it ends the connections that are in those rooms, with `overloaded`. They have lost nothing,
-because the frontier has not moved, and their resumes are admitted like joins. The other listeners stay, and so does the link.
-
-**Cost.** The link protocol changed. A node whose subscriptions took over an eighth of its memory now refuses joins. A refused request of a move has up to 4,096 rooms of any callers, so small callers can lose
-their connection once. A gateway does not look for a node with more capacity. A listener without a watch costs a check before each delivery, and up to 5,000 background checks a second for each gateway.
+**Cost.** The link protocol changed. A listener without a watch costs a check before each delivery, and up to 5,000 background checks a second for each gateway.
 While its socket is blocked with events unread, its checks follow each other without a pause. Speed was not measured.
 
-**Tests.** In `security::link_memory`, the five that are not expected to fail. In the gateway's `links`: `a_refused_subscription_fails_only_the_joins_that_name_its_rooms` and
-`a_move_to_a_fuller_node_ends_only_the_listeners_of_refused_rooms_which_resume_without_a_loss`. With random faults: `no_listener_skips_an_event_when_nodes_refuse_subscriptions`.
+**Tests.** In `security::link_memory`, those that are not expected to fail.
 
 ## Open: what each link holds by itself
 
@@ -40,7 +33,7 @@ A link may hold 64 MiB of identities, 64 MiB of unread responses, and a message 
 
 A limit on links by that worst case would admit five on a node with 1 GiB, and an honest gateway opens one or two for each thread. A limit on their sum needs a way to refuse, or else it closes honest links again:
 the sender fills the table of identities without asking, and a link that acknowledges events without reading them can only be closed. A fix needs limits that the node grants to each link and can lower, and
-an identity for each gateway that a holder of the shared credential cannot multiply. That is a feature, and was not built. For the same reason, such a holder can fill the limit on subscriptions, so that others' joins are refused.
+an identity for each gateway that a holder of the shared credential cannot multiply. That is a feature, and was not built.
 
 Expected to fail: `a_node_accepts_no_more_links_than_it_has_memory_for`, `the_identities_of_all_links_stay_within_the_memory_limit`,
-`a_message_of_many_empty_addresses_stays_within_the_memory_limit` and `one_link_leaves_a_share_of_the_subscriptions_to_another`.
+`a_message_of_many_empty_addresses_stays_within_the_memory_limit` and `subscriptions_stay_within_the_memory_limit_on_an_open_link`.

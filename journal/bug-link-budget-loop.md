@@ -13,4 +13,4 @@ The budget's tests used raw links, so none saw what a real gateway does after th
 
 **Test.** `security::link_memory::a_link_stays_open_while_its_subscriptions_fit_the_memory`, which fails on a build with the budget. In both of the tester's cases, no listener now loses its connection or stalls. The budget's six tests went with it.
 
-**Later.** [A budget that refuses single requests](bug-credential-exhausts-memory.md) followed. The test above became `subscriptions_past_the_budget_are_refused_on_an_open_link_until_others_end`.
+**Later.** [A budget that refuses single requests](bug-credential-exhausts-memory.md) followed, and was [undone too](bug-subscription-limit-refuses-others.md). The test above became `subscriptions_stay_within_the_memory_limit_on_an_open_link`.

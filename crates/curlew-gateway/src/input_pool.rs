@@ -56,7 +56,12 @@ impl InputPool {
         let reserved_caller = reservation.0.as_ref().map(|reserved| reserved.caller.clone());
         let Some(caller) = reserved_caller.or_else(identify_caller) else { return true };
         let (usage, previous_bytes) = (&mut *self.usage.lock(), reservation.get_size_bytes());
-        let charged_bytes = usage.compute_charged_bytes(&caller, previous_bytes);
+        let own_bytes = usage.bytes_by_caller.get(&caller).copied().unwrap_or(0) - previous_bytes;
+        // One address gets half of a subject's share, which leaves a part of the common share to the others.
+        let charged_bytes = match caller {
+            Caller::Anonymous(_) => (usage.anonymous_bytes - previous_bytes).max(2 * own_bytes),
+            Caller::Subject(_) => own_bytes,
+        };
         if !is_within_share(charged_bytes, usage.total_bytes - previous_bytes + size_bytes, self.limit_bytes)
         {
             return false;
@@ -69,16 +74,6 @@ impl InputPool {
 }
 
 impl Usage {
-    /// Returns what counts against the share of `caller`, apart from `excluded_bytes` of its own.
-    fn compute_charged_bytes(&self, caller: &Caller, excluded_bytes: usize) -> usize {
-        let own_bytes = self.bytes_by_caller.get(caller).copied().unwrap_or(0) - excluded_bytes;
-        // One address gets half of a subject's share, which leaves a part of the common share to the others.
-        match caller {
-            Caller::Anonymous(_) => (self.anonymous_bytes - excluded_bytes).max(2 * own_bytes),
-            Caller::Subject(_) => own_bytes,
-        }
-    }
-
     fn resize_reservation(&mut self, reserved: &mut ReservedBytes, size_bytes: usize) {
         let previous_bytes = std::mem::replace(&mut reserved.size_bytes, size_bytes);
         let update_count = |count: &mut usize| *count = *count - previous_bytes + size_bytes;
@@ -97,11 +92,6 @@ impl Usage {
 impl Reservation {
     fn get_size_bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |reserved| reserved.size_bytes)
-    }
-
-    /// Returns what all reservations of its caller count against that caller's share, or 0 if it is empty.
-    pub fn compute_caller_bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, |reserved| reserved.usage.lock().compute_charged_bytes(&reserved.caller, 0))
     }
 
     /// Releases the bytes in excess of `size_bytes`.

@@ -16,9 +16,7 @@ use crate::NodeError;
 use crate::logging::LogFormat;
 use crate::memory_limit::read_memory_limit_bytes;
 
-/// The subscriptions of all gateways get the node's memory divided by this.
-const SUBSCRIPTION_MEMORY_DIVISOR: u64 = 8;
-/// The same for their access watches.
+/// The access watches of all gateways get the node's memory divided by this.
 const WATCH_MEMORY_DIVISOR: u64 = 16;
 
 /// The flags of `curlew node`.
@@ -161,7 +159,6 @@ impl NodeOptions {
         }
         let memory_bytes = self.read_memory_bytes().unwrap_or(u64::MAX);
         Ok(ReplicaConfig {
-            max_subscription_bytes: (memory_bytes / SUBSCRIPTION_MEMORY_DIVISOR) as usize,
             max_watch_bytes: (memory_bytes / WATCH_MEMORY_DIVISOR) as usize,
             timeouts: Timeouts::with_election_timeout(Duration::from_millis(self.election_timeout_ms)),
             log_retention_bytes: self.log_retention.as_u64(),

@@ -129,7 +129,7 @@ pub(crate) fn create_link_message_seeds() -> Vec<Vec<u8>> {
     let result = Err(CallError::app("code", "message", Some(Payload::NULL)));
     vec![
         encode_link(&LinkRequest::Call { id: 1, call }),
-        encode_link(&LinkRequest::Subscribe { id: 2, rooms: vec!["a".into()], caller_bytes: 0 }),
+        encode_link(&LinkRequest::Subscribe { id: 2, rooms: vec!["a".into()] }),
         encode_link(&LinkResponse::Reply { id: 1, result, cursor: Some(CURSOR), queue_delay_us: 0 }),
         encode_link(&LinkResponse::Events {
             gaps: Vec::new(),

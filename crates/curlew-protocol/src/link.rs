@@ -41,14 +41,12 @@ pub enum LinkRequest {
         /// Whether the gateway prefers no node, and so follows [`LinkResponse::MoveStream`].
         is_movable: bool,
     },
-    /// Adds rooms to the event stream. Answered by `Subscribed` or `SubscriptionRefused`. It checks no access.
+    /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access.
     Subscribe {
         /// Echoed in the response.
         id: RequestId,
         /// The rooms.
         rooms: Vec<RoomAddress>,
-        /// What the rooms of the joining caller hold in the gateway. A node refuses the largest callers first.
-        caller_bytes: usize,
     },
     /// Removes rooms from the event stream.
     Unsubscribe {
@@ -316,11 +314,6 @@ pub enum LinkResponse {
     AdminPart(String),
     /// Part of the event stream: the end of a version in a new branch. It precedes every frontier in that branch.
     BranchChanged(Cursor),
-    /// Answers a `Subscribe` for which the node has no memory. None of its rooms was added.
-    SubscriptionRefused {
-        /// The request's id.
-        id: RequestId,
-    },
 }
 
 impl LinkResponse {

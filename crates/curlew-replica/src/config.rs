@@ -40,8 +40,6 @@ pub struct ReplicaConfig {
     pub size_limit: SizeLimit,
     /// The number of queries that run at once.
     pub query_worker_count: usize,
-    /// The memory for the subscriptions of all links. Further ones are refused.
-    pub max_subscription_bytes: usize,
     /// The memory for the access watches of all links. Gateways poll the verdicts that get no watch.
     pub max_watch_bytes: usize,
 }
@@ -62,7 +60,6 @@ impl ReplicaConfig {
             state: StateConfig::default(),
             size_limit: SizeLimit::NONE,
             query_worker_count: 2,
-            max_subscription_bytes: usize::MAX,
             max_watch_bytes: usize::MAX,
         }
     }

@@ -129,10 +129,8 @@ pub struct Core {
     calls: CallTable,
     request_windows: RequestWindows,
     moderation: Moderation,
-    /// The rooms of each unanswered `Subscribe`, and the connection whose operation sent it.
-    subscriptions: BTreeMap<RequestId, (Vec<RoomKey>, Option<ConnectionId>)>,
-    /// The rooms that `stream_link` has refused before the start of its stream.
-    refused_rooms: BTreeSet<RoomKey>,
+    /// The rooms of each unanswered `Subscribe`.
+    subscriptions: BTreeMap<RequestId, Vec<RoomKey>>,
     admin_links: BTreeMap<LinkId, AdminLink>,
     bulk_targets: BulkTargets,
 
@@ -184,7 +182,6 @@ impl Core {
             request_windows: RequestWindows::new(config.link_window_bytes),
             moderation: Moderation::default(),
             subscriptions: BTreeMap::new(),
-            refused_rooms: BTreeSet::new(),
             admin_links: BTreeMap::new(),
             bulk_targets: BulkTargets::default(),
             rooms: RoomTable::new(config.hot_delivery_count),
@@ -280,8 +277,7 @@ impl Core {
                     self.handle_hello_check(connection, result);
                 }
             }
-            LinkResponse::Subscribed { id } => self.handle_subscription_answer(id, true),
-            LinkResponse::SubscriptionRefused { id } => self.handle_subscription_answer(id, false),
+            LinkResponse::Subscribed { id } => self.handle_subscribed(id),
             LinkResponse::Authorized { id, result } => {
                 if result.as_ref().is_err_and(|error| self.hold_for_next_node(id, error)) {
                     return;
@@ -437,7 +433,6 @@ impl Core {
             (self.is_streaming, self.is_forwarding) = (false, false);
             self.unacknowledged_bytes = 0;
             self.subscriptions.clear();
-            self.refused_rooms.clear();
             self.recall_requests();
             self.recall_grants();
             self.start_stream();

@@ -315,7 +315,7 @@ impl Core {
             new_keys.extend(is_new.then_some(key));
         }
         if !new_keys.is_empty() {
-            self.subscribe(new_keys, Some(id));
+            self.subscribe(new_keys);
         }
         let is_join = matches!(kind, OperationKind::Join { .. });
         let part_room_count = if is_join { keys.len() } else { keys.len().min(INITIAL_PART_ROOM_COUNT) };
@@ -598,18 +598,6 @@ impl Core {
         }
         let message = "the token expired before the join finished; retry";
         self.fail_running_operation(id, CallError::system(SystemCode::Unavailable, message));
-    }
-
-    /// Fails the running operation of connection `id` if it refers to `refused_rooms`, and returns whether it did.
-    pub(super) fn fail_refused_operation(&mut self, id: ConnectionId) -> bool {
-        let running = self.connections.get_mut(id).and_then(Connection::get_running_operation);
-        let is_refused =
-            running.is_some_and(|running| running.rooms.iter().any(|key| self.refused_rooms.contains(key)));
-        if is_refused {
-            let message = "the subscriptions of all gateways fill the node's memory for them; leave some rooms, or retry";
-            self.fail_running_operation(id, CallError::system(SystemCode::Overloaded, message));
-        }
-        is_refused
     }
 
     fn fail_running_operation(&mut self, id: ConnectionId, error: CallError) {

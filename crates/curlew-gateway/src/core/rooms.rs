@@ -181,10 +181,6 @@ impl RoomTable {
         self.keys.get(address).copied()
     }
 
-    pub fn contains(&self, room: RoomKey) -> bool {
-        self.rooms.contains_key(room)
-    }
-
     pub fn get_address(&self, room: RoomKey) -> RoomAddress {
         self.rooms[room].address.clone()
     }

@@ -32,7 +32,7 @@ impl Core {
         // The new link has no subscriptions to cancel.
         self.rooms.take_released();
         for keys in self.rooms.list_rooms().chunks(MAX_ROOMS_PER_CONNECTION) {
-            self.subscribe(keys.to_vec(), None);
+            self.subscribe(keys.to_vec());
         }
         self.requested_frontier = self.frontier.map(|frontier| Cursor {
             branch: frontier.branch.filter(|_| frontier.position >= self.branch_position),
@@ -75,7 +75,6 @@ impl Core {
             }
             (self.frontier, self.branch_position) = (Some(frontier), frontier.position);
         }
-        self.release_refused_rooms();
         self.is_streaming = true;
         for id in std::mem::take(&mut self.awaiting_stream) {
             self.welcome_connection(id);
@@ -97,15 +96,12 @@ impl Core {
         }
     }
 
-    /// Subscribes to rooms `keys` for the operation of `connection`, or else for a new link.
-    pub(super) fn subscribe(&mut self, keys: Vec<RoomKey>, connection: Option<ConnectionId>) {
+    pub(super) fn subscribe(&mut self, keys: Vec<RoomKey>) {
         self.unsubscribe_released_rooms();
         let id = self.requests.allocate_id();
         let rooms = keys.iter().map(|&key| self.rooms.get_address(key)).collect();
-        let caller_bytes =
-            connection.map_or(0, |id| self.connections[id].room_reservation.compute_caller_bytes());
-        self.upstream.send(LinkRequest::Subscribe { id, rooms, caller_bytes });
-        self.subscriptions.insert(id, (keys, connection));
+        self.upstream.send(LinkRequest::Subscribe { id, rooms });
+        self.subscriptions.insert(id, keys);
     }
 
     pub(super) fn unsubscribe_released_rooms(&mut self) {
@@ -114,51 +110,16 @@ impl Core {
         }
     }
 
-    pub(super) fn handle_subscription_answer(&mut self, id: RequestId, is_accepted: bool) {
+    pub(super) fn handle_subscribed(&mut self, id: RequestId) {
         // `StartStream` waits behind the subscriptions, and a move to another node would repeat them all.
         if let Some(link) = self.stream_link.filter(|_| !self.is_streaming) {
             self.upstream.record_partial_response(self.now, link);
         }
-        let (Some((keys, connection)), Some(frontier)) = (self.subscriptions.remove(&id), self.frontier)
-        else {
-            return;
-        };
-        if !is_accepted {
-            return self.handle_refused_subscription(keys, connection);
-        }
+        let (Some(keys), Some(frontier)) = (self.subscriptions.remove(&id), self.frontier) else { return };
         for key in keys {
             self.rooms.confirm_subscription(key, frontier.position);
         }
         self.wake_waiting_joins(frontier.position);
-    }
-
-    fn handle_refused_subscription(&mut self, keys: Vec<RoomKey>, connection: Option<ConnectionId>) {
-        self.refused_rooms.extend(keys);
-        // A new link may refuse many requests, and its frontier stays until the stream starts.
-        if self.is_streaming {
-            // Usually only this connection refers to the rooms, which saves the search of all.
-            let failed_id = connection.filter(|&id| self.fail_refused_operation(id));
-            self.release_refused_rooms();
-            failed_id.into_iter().for_each(|id| self.advance_operations(id));
-        }
-    }
-
-    /// Ends the connections and fails the operations that refer to `refused_rooms`, whose events the stream lacks.
-    fn release_refused_rooms(&mut self) {
-        let mut failed_ids = Vec::new();
-        if self.refused_rooms.iter().any(|&key| self.rooms.contains(key)) {
-            for id in self.connections.keys().collect::<Vec<_>>() {
-                if self.connections[id].listener.iterate_rooms().any(|key| self.refused_rooms.contains(&key))
-                {
-                    self.disconnect(id, DisconnectReason::Overloaded);
-                } else if self.fail_refused_operation(id) {
-                    failed_ids.push(id);
-                }
-            }
-        }
-        self.refused_rooms.clear();
-        // No refused room is left, so the next operation that names one subscribes again.
-        failed_ids.into_iter().for_each(|id| self.advance_operations(id));
     }
 
     pub(super) fn handle_events(&mut self, gaps: &[Gap], events: Vec<Event>, new_frontier: Position) {

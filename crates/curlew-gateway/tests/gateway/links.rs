@@ -84,45 +84,6 @@ fn subscriptions_move_to_the_next_node_within_the_window() {
     assert!(simulation.max_queued_request_bytes <= WINDOW_BYTES + largest_request_bytes);
 }
 
-#[test]
-fn a_refused_subscription_fails_only_the_joins_that_name_its_rooms() {
-    let mut simulation = start_simulation(3);
-    simulation.cluster.max_room_counts = [2; 3];
-    simulation.join(0, &["a"]);
-    assert_eq!(simulation.read_transcript(0, 20), ["joined 0"]);
-    simulation.join(0, &["b", "c"]);
-    simulation.join(1, &["c"]);
-    simulation.join(1, &["b"]);
-    simulation.join(2, &["a"]);
-    simulation.run_for_ms(20);
-    simulation.cluster.commit(&["a", "b", "c"], &json!(null));
-    assert_eq!(simulation.read_transcript(0, 20), ["error overloaded", "a 1"]);
-    assert_eq!(simulation.read_transcript(1, 0), ["error overloaded", "joined 0", "b 1"]);
-    assert_eq!(simulation.read_transcript(2, 0), ["joined 0", "a 1"]);
-    assert_eq!(simulation.stream_start_count, 1);
-}
-
-#[test]
-fn a_move_to_a_fuller_node_ends_only_the_listeners_of_refused_rooms_which_resume_without_a_loss() {
-    let mut simulation = start_simulation(2);
-    let rooms = Vec::from_iter((0..MAX_ROOMS_PER_CONNECTION).map(|index| format!("b{index}")));
-    simulation.join(0, &["a"]);
-    simulation.join(1, &Vec::from_iter(rooms.iter().map(String::as_str)));
-    (0..2).for_each(|index| assert_eq!(simulation.read_transcript(index, 20), ["joined 0"]));
-    simulation.cluster.max_room_counts = [MAX_ROOMS_PER_CONNECTION; 3];
-    stop_streaming_node(&mut simulation);
-    simulation.cluster.commit(&["a", "b0", "b999"], &json!(null));
-    assert_eq!(simulation.read_transcript(0, 5_000), ["a 1"]);
-    assert_eq!(simulation.read_transcript(1, 0), ["unavailable overloaded"]);
-    assert_eq!((simulation.stream_start_count, simulation.get_streaming_link().unwrap().rooms.len()), (2, 1));
-
-    simulation.reconnect(1, None);
-    assert_eq!(simulation.read_transcript(1, 100), ["error overloaded"]);
-    simulation.leave(0, "a");
-    simulation.reconnect(1, None);
-    assert_eq!(simulation.read_transcript(1, 500), ["joined 0", "b0 1", "b999 1"]);
-}
-
 /// A connection, a handshake and a first status take three round trips.
 #[test]
 fn a_link_whose_first_status_takes_three_seconds_stays_open() {

@@ -87,8 +87,6 @@ pub struct Cluster {
     pub slow_subject: Option<Arc<str>>,
     /// An authorization of more rooms exceeds its time limit.
     pub max_authorized_room_count: usize,
-    /// The subscriptions that each node accepts of a link.
-    pub max_room_counts: [usize; CLUSTER_SIZE],
     revocations: Vec<Revocation>,
 }
 
@@ -105,7 +103,6 @@ impl Cluster {
             refuses_expired_calls: false,
             slow_subject: None,
             max_authorized_room_count: usize::MAX,
-            max_room_counts: [usize::MAX; CLUSTER_SIZE],
             revocations: Vec::new(),
         }
     }
@@ -238,7 +235,6 @@ fn check_access(auth: &Auth, room: &str) -> Result<(), CallError> {
 pub struct NodeLink {
     pub node: usize,
     pub rooms: BTreeSet<RoomAddress>,
-    refused_rooms: BTreeSet<RoomAddress>,
     pub frontier: Option<Cursor>,
     has_stream_request: bool,
     unacknowledged_bytes: u64,
@@ -254,7 +250,6 @@ impl NodeLink {
         Self {
             node: if let LinkTarget::Remote(address) = target { address.parse().unwrap() } else { 0 },
             rooms: BTreeSet::new(),
-            refused_rooms: BTreeSet::new(),
             frontier: None,
             has_stream_request: false,
             unacknowledged_bytes: 0,
@@ -270,19 +265,13 @@ impl NodeLink {
             after.map_or(cluster.get_last_seq(), |after| after.position.seq.min(cluster.get_last_seq()))
         };
         match request {
-            LinkRequest::Subscribe { id, rooms, .. }
-                if self.rooms.len() + rooms.len() > cluster.max_room_counts[self.node] =>
-            {
-                self.refused_rooms.extend(rooms);
-                self.responses.push(LinkResponse::SubscriptionRefused { id });
-            }
-            LinkRequest::Subscribe { id, rooms, .. } => {
+            LinkRequest::Subscribe { id, rooms } => {
                 self.rooms.extend(rooms);
                 self.responses.push(LinkResponse::Subscribed { id });
             }
-            LinkRequest::Unsubscribe { rooms } => rooms
-                .iter()
-                .for_each(|room| assert!(self.rooms.remove(room) || self.refused_rooms.remove(room))),
+            LinkRequest::Unsubscribe { rooms } => {
+                rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
+            }
             LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
             LinkRequest::Probe { id } => {
                 self.responses

@@ -62,10 +62,6 @@ fn inject_fault(simulation: &mut Simulation, can_expire_history: bool) {
 }
 
 fn run_seed(seed: u64) -> Simulation {
-    run_seed_with_room_limits(seed, [usize::MAX; 3])
-}
-
-fn run_seed_with_room_limits(seed: u64, max_room_counts: [usize; 3]) -> Simulation {
     let topology = if seed.is_multiple_of(2) { Topology::Embedded } else { create_standalone_topology() };
     let can_expire_history = seed.is_multiple_of(3);
     let has_heartbeats = seed % 7 < 2;
@@ -81,7 +77,6 @@ fn run_seed_with_room_limits(seed: u64, max_room_counts: [usize; 3]) -> Simulati
         ..create_config(topology)
     };
     let mut simulation = Simulation::new(config, seed);
-    simulation.cluster.max_room_counts = max_room_counts;
     simulation.max_link_delay_ms = simulation.rng.random_range(0..20);
     simulation.stream_probability = simulation.rng.random_range(0.05..1.0);
     simulation.write_probabilities = (simulation.rng.random_range(0.05..1.0), 0.5);
@@ -101,7 +96,6 @@ fn run_seed_with_room_limits(seed: u64, max_room_counts: [usize; 3]) -> Simulati
         }
         simulation.run_for_ms(4);
     }
-    simulation.cluster.max_room_counts = [usize::MAX; 3];
     check_recovery(&mut simulation, has_heartbeats);
     check_replies(&simulation, can_expire_history);
     simulation
@@ -179,14 +173,6 @@ fn every_listener_gets_its_events_in_order_or_a_gap_notice() {
     let counts = [gap_count, unknown_count, page_count, switch_count];
     println!("gaps, unknown outcomes, history pages and switches: {counts:?}");
     assert!(counts.iter().all(|&count| count > SEED_COUNT / 4), "a path was rarely reached: {counts:?}");
-}
-
-#[test]
-fn no_listener_skips_an_event_when_nodes_refuse_subscriptions() {
-    for seed in 0..SEED_COUNT / 2 {
-        println!("seed {seed}");
-        run_seed_with_room_limits(seed, [5, 4, 2]);
-    }
 }
 
 #[test]

@@ -187,7 +187,7 @@ impl Router {
             replies: PendingReplies::default(),
             receiver: LinkReceiver::new(queries.clone()),
             queries,
-            streams: Streams::new(config.max_subscription_bytes),
+            streams: Streams::default(),
             balancer: StreamBalancer::default(),
             handicap: Handicap::default(),
             watches: AccessWatches::new(config.max_watch_bytes),

@@ -147,8 +147,8 @@ impl Router {
                 return outbox.respond(link, LinkResponse::Probed { id, applied_seq: self.version.seq() });
             }
             LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
-            LinkRequest::Subscribe { id, rooms, caller_bytes } => {
-                return self.streams.subscribe(link, id, rooms, caller_bytes, outbox);
+            LinkRequest::Subscribe { id, rooms } => {
+                return self.streams.subscribe(link, id, rooms, outbox);
             }
             LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
             LinkRequest::Acknowledge { window_bytes } => return self.streams.acknowledge(link, window_bytes),

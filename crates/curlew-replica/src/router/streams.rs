@@ -8,7 +8,6 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use curlew_protocol::link::{LinkResponse, RequestId, STREAM_WINDOW_BYTES};
-use curlew_queue::is_within_share;
 use curlew_state::Version;
 use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
 use curlew_types::{Branch, Cursor, Event, Gap, Position, Revocation, RoomAddress, Seq};
@@ -23,8 +22,8 @@ const MAX_EXAMINED_EVENTS: usize = 2048;
 const EVENT_OVERHEAD_BYTES: u64 = 64;
 /// What a revocation counts against the window besides its subject.
 const REVOCATION_OVERHEAD_BYTES: u64 = 32;
-/// The memory of a subscription apart from its address.
-const SUBSCRIPTION_OVERHEAD_BYTES: usize = 192;
+/// What a room of a waiting history read counts apart from its address.
+const ROOM_OVERHEAD_BYTES: usize = 192;
 /// What a waiting history read counts apart from its rooms. It also bounds their number, since each step examines all.
 const HISTORY_READ_OVERHEAD_BYTES: usize = 4096;
 /// A live stream stops inside a version at this size. The margin lets it finish any one call's events.
@@ -34,9 +33,6 @@ const MAX_UNACKNOWLEDGED_BYTES: u64 = STREAM_WINDOW_BYTES + MAX_OUTPUT_BYTES_PER
 pub(super) struct Streams {
     streams: BTreeMap<LinkId, Stream>,
     subscribers: HashMap<RoomAddress, Vec<LinkId>>,
-    /// The sum of [`measure_room`] over the rooms of all streams.
-    subscription_bytes: usize,
-    max_subscription_bytes: usize,
 }
 
 #[derive(Default)]
@@ -76,17 +72,12 @@ enum Phase {
 }
 
 impl Streams {
-    pub fn new(max_subscription_bytes: usize) -> Self {
-        Self { max_subscription_bytes, ..Self::default() }
-    }
-
     pub fn open(&mut self, link: LinkId) {
         self.streams.insert(link, Stream::default());
     }
 
     pub fn close(&mut self, link: LinkId) {
         for room in self.streams.remove(&link).into_iter().flat_map(|stream| stream.rooms) {
-            self.subscription_bytes -= measure_room(&room);
             remove_subscriber(&mut self.subscribers, &room, link);
         }
     }
@@ -103,24 +94,11 @@ impl Streams {
         }
     }
 
-    /// Adds all of `rooms`, or none if a caller that holds `caller_bytes` has no share of the memory left.
-    pub fn subscribe(
-        &mut self,
-        link: LinkId,
-        id: RequestId,
-        rooms: Vec<RoomAddress>,
-        caller_bytes: usize,
-        outbox: &mut Outbox,
-    ) {
+    pub fn subscribe(&mut self, link: LinkId, id: RequestId, rooms: Vec<RoomAddress>, outbox: &mut Outbox) {
         let Some(stream) = self.streams.get_mut(&link) else { return };
-        let total_bytes = self.subscription_bytes + rooms.iter().map(measure_room).sum::<usize>();
-        if !is_within_share(caller_bytes, total_bytes, self.max_subscription_bytes) {
-            return outbox.respond(link, LinkResponse::SubscriptionRefused { id });
-        }
         stream.send_frontier(link, outbox);
         for room in rooms {
             if stream.rooms.insert(room.clone()) {
-                self.subscription_bytes += measure_room(&room);
                 self.subscribers.entry(room).or_default().push(link);
             }
         }
@@ -131,11 +109,9 @@ impl Streams {
         let Some(stream) = self.streams.get_mut(&link) else { return };
         for room in rooms {
             if stream.rooms.remove(room) {
-                self.subscription_bytes -= measure_room(room);
                 remove_subscriber(&mut self.subscribers, room, link);
             }
         }
-        // `subscription_bytes` does not cover the capacity that ended subscriptions leave.
         stream.rooms.shrink_to(2 * stream.rooms.len());
     }
 
@@ -266,9 +242,9 @@ impl HistoryRequest {
     }
 }
 
-/// Returns the memory of a subscription to `room`. Both tables may hold a copy of the address.
+/// Returns what `room` counts in a waiting history read.
 fn measure_room(room: &RoomAddress) -> usize {
-    SUBSCRIPTION_OVERHEAD_BYTES + 2 * room.len()
+    ROOM_OVERHEAD_BYTES + 2 * room.len()
 }
 
 fn measure_event(event: &Event) -> u64 {
@@ -446,9 +422,9 @@ mod tests {
     }
 
     fn start_stream(state: &mut State, outbox: &mut Outbox) -> Streams {
-        let mut streams = Streams::new(usize::MAX);
+        let mut streams = Streams::default();
         streams.open(LinkId(1));
-        streams.subscribe(LinkId(1), 1, vec!["room".into()], 0, outbox);
+        streams.subscribe(LinkId(1), 1, vec!["room".into()], outbox);
         streams.request_start(LinkId(1), None);
         streams.advance(&state.publish(), true, outbox);
         streams
@@ -466,7 +442,7 @@ mod tests {
         let version = state.publish();
         let [kept, lost] = [1, 2].map(|seq| Cursor::end_of(Epoch::default(), Seq(seq)));
         for (after, expected_frontier) in [(kept, kept), (lost, version.cursor())] {
-            let (mut streams, mut outbox) = (Streams::new(usize::MAX), Outbox::new("n1".into()));
+            let (mut streams, mut outbox) = (Streams::default(), Outbox::new("n1".into()));
             streams.open(LinkId(1));
             streams.request_start(LinkId(1), Some(after));
             streams.advance(&version, true, &mut outbox);

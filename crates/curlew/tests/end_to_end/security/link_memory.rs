@@ -76,17 +76,6 @@ impl Link {
         self.await_answer(LinkRequest::Echo, |response| (response == LinkResponse::Echo).then_some(()))
             .is_some()
     }
-
-    /// Returns whether the node accepts a subscription to `list_rooms(id)`.
-    fn subscribe_rooms(&mut self, id: u64) -> bool {
-        let request = LinkRequest::Subscribe { id, rooms: list_rooms(id), caller_bytes: 0 };
-        let is_accepted = self.await_answer(request, |response| match response {
-            LinkResponse::Subscribed { .. } => Some(true),
-            LinkResponse::SubscriptionRefused { .. } => Some(false),
-            _ => None,
-        });
-        is_accepted.expect("the node has closed the link")
-    }
 }
 
 /// Returns 4,096 rooms that no other `group` has.
@@ -118,47 +107,33 @@ fn try_join(cluster: &LocalCluster, url: &str, subject: &str, rooms: &[RoomAddre
 
 /// A gateway repeats its subscriptions on its next link, so a node that closed this one would do so without end.
 #[test]
-fn subscriptions_past_the_budget_are_refused_on_an_open_link_until_others_end() {
+#[should_panic(expected = "known issue: subscriptions exhaust a node's memory")]
+fn subscriptions_stay_within_the_memory_limit_on_an_open_link() {
     let cluster = start_small_node();
-    let (mut first, mut second) = (Link::open(&cluster), Link::open(&cluster));
-    assert!(
-        (0..EXCESS_REQUEST_COUNT / 10).all(|_| first.subscribe_rooms(0)),
-        "a repeated subscription counts"
-    );
-    let accepted_count = (0..EXCESS_REQUEST_COUNT).filter(|&id| first.subscribe_rooms(id)).count() as u64;
-    assert!(accepted_count >= 10 && is_within_memory_limit(&cluster), "{accepted_count} were accepted");
-    assert!(!second.subscribe_rooms(0));
-
-    first.send_request(&WireRequest::Plain(LinkRequest::Unsubscribe { rooms: list_rooms(0) }));
-    assert!(first.is_open() && second.subscribe_rooms(0) && !second.subscribe_rooms(1));
-    first.connection.get_sender().close();
-    wait_until("the closed link's subscriptions have ended", || second.subscribe_rooms(1));
-    assert!((2..accepted_count).all(|id| second.subscribe_rooms(id)));
+    let mut link = Link::open(&cluster);
+    assert!(is_within_memory_limit(&cluster), "the node exceeds its memory limit without subscriptions");
+    for id in 0..EXCESS_REQUEST_COUNT {
+        let request = LinkRequest::Subscribe { id, rooms: list_rooms(id) };
+        assert!(link.send_request(&WireRequest::Plain(request)) && link.is_open());
+    }
+    assert!(is_within_memory_limit(&cluster), "known issue: subscriptions exhaust a node's memory");
 }
 
+/// The caller's later joins are each too small to count in the gateway's room pool.
 #[test]
-fn a_caller_whose_rooms_fill_a_node_is_refused_and_others_still_join() {
+fn a_caller_with_many_connections_and_large_keys_gets_no_other_join_refused() {
     let cluster = start_small_node();
     let (_gateway, url) = start_restricted_gateway(&cluster);
-    let (mut earlier, _) = try_join(&cluster, &url, "bob", &["feed:a".into()]);
-    let mut sockets = Vec::new();
-    let refusal = (0..EXCESS_REQUEST_COUNT / 10).find_map(|group| {
-        let (socket, frame) = try_join(&cluster, &url, "ann", &list_rooms(group)[..2_048]);
-        sockets.push(socket);
-        frame.get("reply").cloned()
-    });
-    let error = &refusal.expect("every join was accepted")["error"];
-    assert!(
-        error["code"] == "overloaded" && error["message"].to_string().contains("node's memory"),
-        "{error}"
-    );
-
-    let (mut later, frame) = try_join(&cluster, &url, "eve", &["feed:b".into()]);
+    let join_group = |group| {
+        let room_count = if group < 25 { 2_048 } else { 20 };
+        try_join(&cluster, &url, "ann", &list_rooms(group)[..room_count]).0
+    };
+    let _sockets = Vec::from_iter((1..920).map(join_group));
+    let rooms = &list_rooms(0)[..2_048];
+    let (mut socket, frame) = try_join(&cluster, &url, "eve", rooms);
     assert!(frame.get("joined").is_some(), "{frame}");
-    for (socket, key) in [(&mut earlier, "a"), (&mut later, "b"), (&mut sockets[0], &list_rooms(0)[0][5..])] {
-        create_caller(&cluster, "root", "admin").call("post", json!({"key": key}));
-        assert_eq!(socket.read_frame("events")["room"], format!("feed:{key}"));
-    }
+    create_caller(&cluster, "root", "admin").call("post", json!({"key": &rooms[0][5..]}));
+    assert_eq!(socket.read_frame("events")["room"], *rooms[0]);
 }
 
 #[test]
@@ -166,10 +141,9 @@ fn requests_that_arrive_faster_than_the_router_handles_them_stay_within_the_memo
     let cluster = start_small_node();
     let mut link = Link::open(&cluster);
     let (rooms, mut bytes) = (list_rooms(0), vec![link.version]);
-    for request in [
-        LinkRequest::Subscribe { id: 1, rooms: rooms.clone(), caller_bytes: 0 },
-        LinkRequest::Unsubscribe { rooms },
-    ] {
+    for request in
+        [LinkRequest::Subscribe { id: 1, rooms: rooms.clone() }, LinkRequest::Unsubscribe { rooms }]
+    {
         encode_link_message(&WireRequest::Plain(request), &mut bytes);
     }
     let sender = link.connection.get_sender();
@@ -295,17 +269,5 @@ fn a_message_of_many_empty_addresses_stays_within_the_memory_limit() {
     assert!(
         is_within_memory_limit(&cluster),
         "known issue: one decoded message of a gateway credential exhausts a node's memory"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a gateway credential fills a node's limit on subscriptions")]
-fn one_link_leaves_a_share_of_the_subscriptions_to_another() {
-    let cluster = start_small_node();
-    let (mut first, mut second) = (Link::open(&cluster), Link::open(&cluster));
-    assert!(!(0..EXCESS_REQUEST_COUNT).all(|id| first.subscribe_rooms(id)), "the node has no limit");
-    assert!(
-        second.subscribe_rooms(0),
-        "known issue: a gateway credential fills a node's limit on subscriptions"
     );
 }

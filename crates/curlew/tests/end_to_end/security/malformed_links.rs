@@ -74,7 +74,7 @@ fn list_requests(auth: &Arc<Auth>, cursor: Cursor, number: u64) -> Vec<LinkReque
         create_call(curlew_types::ACKNOWLEDGE_PROCEDURE, session_mode, None),
         LinkRequest::Authorize { id: 1, auth: auth.clone(), rooms: rooms.clone(), query, after },
         LinkRequest::StartStream { after, is_movable: true },
-        LinkRequest::Subscribe { id: 1, rooms: rooms.clone(), caller_bytes: 0 },
+        LinkRequest::Subscribe { id: 1, rooms: rooms.clone() },
         LinkRequest::Unsubscribe { rooms: rooms.clone() },
         LinkRequest::Acknowledge { window_bytes: 1 },
         LinkRequest::ReadHistory { id: 1, rooms, after: cursor.position, max_bytes: 100 },
