@@ -50,7 +50,7 @@ pub use speculation::{Prediction, SerialCounts, Speculation, SpeculationError, S
 pub use state::State;
 pub use store::{PAUSES_TREE, Reservation, TreeId};
 pub use task_positions::TaskPosition;
-pub use tasks::{DueTask, MAX_CATCH_UP_COUNT, Recurrence, Task, TaskBacklog, TaskKey};
+pub use tasks::{DueTask, Recurrence, Task, TaskBacklog, TaskKey};
 pub use transaction::{MissingTarget, ScanOptions, ScheduleOptions, Transaction};
 pub use version::Version;
 pub use watch::{Dependencies, ReadTracker, TreeSet, WatchIndex, WrittenKeys};

@@ -17,7 +17,7 @@ use crate::size_limit::count_entry_bytes;
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
 
 /// A delayed task catches up only while fewer than this many of its later occurrences are due.
-pub const MAX_CATCH_UP_COUNT: usize = 4;
+const MAX_CATCH_UP_COUNT: usize = 4;
 
 /// Names a scheduled task.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -154,6 +154,36 @@ fn a_gap_notice_precedes_left_if_the_node_lacks_the_states_before_the_withdrawal
     );
 }
 
+/// The old token allowed the event, but the check that is pending runs under the new one.
+#[test]
+fn a_gap_notice_precedes_left_if_a_pending_check_runs_under_a_refreshed_token() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    simulation.add_client(Some(create_token(&["member"])));
+    simulation.map_response = Box::new(|mut response| {
+        match &mut response {
+            LinkResponse::Authorized { result: Ok(authorization), .. } => {
+                authorization.has_dependencies = true
+            }
+            LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) => {
+                verdicts.fill(AccessVerdict::Postponed)
+            }
+            _ => {}
+        }
+        vec![response]
+    });
+    simulation.join(0, &["private"]);
+    assert_eq!(simulation.read_transcript(0, 10), ["joined 0"]);
+    simulation.cluster.commit(&["private"], &json!(null));
+    simulation.run_for_ms(10);
+    simulation.send(0, ClientFrame::Authenticate { token: create_token(&[]) });
+    assert_eq!(simulation.read_transcript(0, 10), [""; 0]);
+    simulation.map_response = Box::new(|response| vec![response]);
+    assert_eq!(
+        simulation.read_transcript(0, 500),
+        ["gap private HistoryExpired 1", "left private access_denied", "authenticated"]
+    );
+}
+
 #[test]
 fn left_follows_the_end_of_the_record_that_withdraws_access() {
     let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);

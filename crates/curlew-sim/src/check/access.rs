@@ -1,9 +1,9 @@
 //! Checks that a guest gets a room's events only while the room's access rule allows it.
 
-use curlew_types::{Cursor, Epoch, RoomAddress};
+use curlew_types::{Cursor, Epoch, Position, RoomAddress, Seq};
 
-use super::Checker;
 use super::history::CommittedRecord;
+use super::{Checker, StreamCheck};
 use crate::application::{INDEX_VERSION, JOB_COUNT, REFERENCE_VERSION, ZONE_COUNT, format_room};
 
 /// Predicts the application's access rule for `guest` in `room`, on the state after `record`.
@@ -39,6 +39,17 @@ impl Checker {
             self.list_records_from(start, 0).iter().any(|record| !allows_guest(record, guest, room)),
             "guest {guest} is removed from {room}, although its access has held since {start}"
         );
+    }
+
+    /// Checks that `stream`, which leaves `room` without a gap notice, has its events through the record that first
+    /// withdrew the access of `guest`.
+    pub fn check_guest_completeness(&self, guest: usize, room: &str, stream: &StreamCheck) {
+        let (history, records) =
+            (self.get_history(stream.cursor.epoch), self.list_records_from(stream.cursor, 0));
+        let allowed_count = records.iter().take_while(|record| allows_guest(record, guest, room)).count();
+        let withdrawal = Position::end_of(Seq(stream.cursor.position.seq.0 + allowed_count as u64));
+        let missing = stream.events.list_owed(&history.events, withdrawal).find(|(owed, _)| ***owed == *room);
+        assert!(missing.is_none(), "P3: guest {guest} leaves without {missing:?}, and without a gap notice");
     }
 
     /// Returns whether the newest state of `epoch` allows `guest` in all of `rooms`.

@@ -10,6 +10,7 @@ use serde_json::Value;
 use super::calls::{CallIndex, CallTable};
 use super::model::{Expected, Model, Rows, TaskTimes};
 use super::size_limit;
+use super::task_starts::TimedPeriod;
 use crate::application::{Mutation, format_room};
 use crate::coverage::{Coverage, Path};
 
@@ -34,6 +35,8 @@ pub(super) struct History {
     pub has_slow_calls: bool,
     /// The entries before a restore's founding entry, which has index 1.
     pub restored_entry_count: usize,
+    /// One for each task record whose attempt had a worker's result that depended on its time.
+    timed_periods: Vec<TimedPeriod>,
     state: State,
 }
 
@@ -182,7 +185,16 @@ impl History {
                         _ => None,
                     });
                 let start_range_ms = calls.task_starts.get_start_range_ms(occurrence, time_ms);
-                let times = TaskTimes { start_range_ms, previous_time_ms, time_ms, next_run_at_ms };
+                let delayed_period_ms =
+                    calls.task_starts.find_delayed_period_ms(occurrence, time_ms, &self.timed_periods);
+                self.timed_periods.extend(calls.task_starts.find_committed_period(occurrence, time_ms));
+                let times = TaskTimes {
+                    start_range_ms,
+                    delayed_period_ms,
+                    previous_time_ms,
+                    time_ms,
+                    next_run_at_ms,
+                };
                 let (expected, is_coalesced) = self.model.run_task(occurrence, times, is_blamed);
                 coverage.record(if occurrence.attempt == 1 { Path::TaskRun } else { Path::TaskRetried });
                 coverage.record_if(occurrence.key.as_str().is_none(), Path::CronTaskRun);

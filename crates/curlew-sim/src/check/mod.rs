@@ -29,6 +29,7 @@ use self::history::History;
 pub(crate) use self::live_list::DEPLOY_ROOM;
 pub(crate) use self::restore::BackupPosition;
 pub(crate) use self::streams::StreamCheck;
+pub(crate) use self::task_starts::TaskStarts;
 pub(crate) use self::waiting_tasks::WaitingTasks;
 use crate::config::Config;
 use crate::coverage::{Coverage, Path};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_state::{Effect, MAX_CATCH_UP_COUNT, TaskOccurrence};
+use curlew_state::{Effect, TaskOccurrence};
 use curlew_types::SystemCode;
 use serde_json::{Value, json};
 
@@ -70,6 +70,9 @@ impl Rows {
     }
 }
 
+/// The documented number of intervals behind at which a delayed task coalesces.
+const MAX_CATCH_UP_COUNT: u64 = 4;
+
 #[derive(Clone, Copy, Debug)]
 enum Handler {
     ExpireJob { job: usize },
@@ -95,6 +98,8 @@ impl Task {
 pub(super) struct TaskTimes {
     /// When its run started, at the earliest and at the latest.
     pub start_range_ms: (u64, u64),
+    /// The span that slow runs of its declaration which depended on their times have filled just before it.
+    pub delayed_period_ms: Option<(u64, u64)>,
     /// The times of the record before its own, and of its own. Its `ctx.now` lies between them.
     pub previous_time_ms: u64,
     pub time_ms: u64,
@@ -250,7 +255,7 @@ impl Model {
     pub fn run_task(
         &mut self,
         occurrence: &TaskOccurrence,
-        TaskTimes { start_range_ms, previous_time_ms, time_ms, next_run_at_ms }: TaskTimes,
+        TaskTimes { start_range_ms, delayed_period_ms, previous_time_ms, time_ms, next_run_at_ms }: TaskTimes,
         is_blamed: bool,
     ) -> (Expected, bool) {
         let key = occurrence.key.as_str().unwrap_or(SWEEP_KEY);
@@ -283,11 +288,13 @@ impl Model {
             let run_at_ms = find_run_time_ms(backoff_ms, (previous_time_ms, time_ms)) + backoff_ms;
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });
         } else if let Handler::Tick { every_ms, .. } = task.handler {
-            // Beside slow tasks, one that is only a few occurrences behind may skip none.
+            // One that came due in that span, and is only a few occurrences behind, may skip none.
             let count_intervals = |time_ms: u64| time_ms.saturating_sub(task.due_ms) / every_ms;
             let own_count = count_intervals(task.run_at_ms);
             let is_catching_up = next_run_at_ms == Some(task.due_ms + (own_count + 1) * every_ms)
-                && count_intervals(start_range_ms.0) < own_count + MAX_CATCH_UP_COUNT as u64;
+                && delayed_period_ms
+                    .is_some_and(|(start_ms, end_ms)| (start_ms..=end_ms).contains(&task.run_at_ms))
+                && count_intervals(start_range_ms.0) < own_count + MAX_CATCH_UP_COUNT;
             interval_count += if is_catching_up {
                 own_count
             } else {

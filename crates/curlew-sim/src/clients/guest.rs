@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_types::{Auth, Cursor, Seq};
+use curlew_types::{Auth, Cursor, RoomAddress, Seq};
 use serde_json::Value;
 
 use super::create_auth;
@@ -13,20 +13,19 @@ use crate::world::World;
 const GUEST_ROLE: &str = "guest";
 
 /// What a [`Listener`](super::Listener) that is a guest has besides.
-#[derive(Clone, Copy)]
 pub(crate) struct Guest {
     /// Its subject, which the access function reads as a number.
     pub number: usize,
     /// Where its current socket's stream started, once it has.
     pub joined_seq: Option<Seq>,
     pub left_count: usize,
-    /// The `left` notices that must follow its current socket's gap notice at once.
-    pub due_left_count: usize,
+    /// The rooms whose `left` notices must follow its current socket's gap notice at once.
+    pub due_left_rooms: Vec<RoomAddress>,
 }
 
 impl Guest {
     pub fn new(number: usize) -> Self {
-        Self { number, joined_seq: None, left_count: 0, due_left_count: 0 }
+        Self { number, joined_seq: None, left_count: 0, due_left_rooms: Vec::new() }
     }
 
     pub fn create_auth(&self) -> Arc<Auth> {
@@ -46,15 +45,18 @@ impl World {
         let listener = &mut self.clients.listeners[index];
         let Some(guest) = &mut listener.guest else { return false };
         let room = data["room"].as_str().unwrap_or_default();
+        let has_gap = !guest.due_left_rooms.is_empty();
         assert!(
-            guest.due_left_count == 0 || name == "left",
+            !has_gap || (name == "left" && *guest.due_left_rooms.remove(0) == *room),
             "F1: a gap notice for a room that the guest keeps, although no event has expired"
         );
         match (name, cursor, &mut listener.stream) {
             ("gap", None, Some(_))
                 if data["reason"] == "history_expired" && self.checker.keeps_all_history =>
             {
-                guest.due_left_count = data["rooms"].as_array().expect("a gap notice has rooms").len();
+                guest.due_left_rooms =
+                    serde_json::from_value(data["rooms"].clone()).expect("a gap notice has rooms");
+                assert!(!guest.due_left_rooms.is_empty(), "a gap notice names no room");
                 return true;
             }
             ("joined", Some(cursor), _) => guest.joined_seq = Some(cursor.position.seq),
@@ -66,9 +68,11 @@ impl World {
                     self.checker.check_guest_removal(guest.number, room, start);
                     self.checker.coverage.record(Path::AccessWithdrawn);
                 }
+                if !has_gap {
+                    self.checker.check_guest_completeness(guest.number, room, stream);
+                }
                 assert!(stream.events.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");
                 guest.left_count += 1;
-                guest.due_left_count = guest.due_left_count.saturating_sub(1);
                 stream.events.rooms.retain(|joined| **joined != *room);
                 listener.rooms.clone_from(&stream.events.rooms);
                 if listener.rooms.is_empty() {
@@ -86,7 +90,7 @@ impl World {
     /// Returns whether listener `index` is a guest that a room refuses now, and that is in no room.
     pub fn is_refused_guest(&self, index: usize, target: Cursor) -> bool {
         let listener = &self.clients.listeners[index];
-        listener.guest.is_some_and(|guest| {
+        listener.guest.as_ref().is_some_and(|guest| {
             guest.joined_seq.is_none()
                 && !self.checker.allows_guest_now(guest.number, &listener.rooms, target.epoch)
         })
@@ -95,7 +99,7 @@ impl World {
     /// Returns whether every guest has been told of each room that refuses it now.
     pub fn are_guests_told(&self, target: Cursor) -> bool {
         self.clients.listeners.iter().all(|listener| {
-            let guest = listener.guest.filter(|guest| guest.joined_seq.is_some());
+            let guest = listener.guest.as_ref().filter(|guest| guest.joined_seq.is_some());
             guest.is_none_or(|guest| {
                 self.checker.allows_guest_now(guest.number, &listener.rooms, target.epoch)
             })

@@ -64,8 +64,10 @@ impl World {
         let expires_ms = Some(self.get_time_ms() + self.config.token_lifetime.as_millis() as u64);
         let claims = Payload::from_value(&json!({"iat_ms": self.get_time_ms()})).expect("JSON is a value");
         let listener = &mut self.clients.listeners[index];
-        let auth =
-            listener.guest.map_or_else(|| create_auth("listener", USER_ROLE), |guest| guest.create_auth());
+        let auth = listener
+            .guest
+            .as_ref()
+            .map_or_else(|| create_auth("listener", USER_ROLE), |guest| guest.create_auth());
         let auth = Arc::new(Auth { claims, ..Auth::clone(&auth) });
         (listener.socket, listener.heard_at) = (Some(socket), self.now);
         listener.floor = ReadFloor(self.checker.newest_cursor);
@@ -95,7 +97,7 @@ impl World {
         let socket = self.clients.listeners[index].socket.take().expect("the socket is open");
         self.close_socket_at_gateway(socket);
         if let Some(guest) = &mut self.clients.listeners[index].guest {
-            (guest.joined_seq, guest.due_left_count) = (None, 0);
+            (guest.joined_seq, guest.due_left_rooms) = (None, Vec::new());
         }
         let delay = self.draw_retry_delay();
         self.schedule_after(delay, move |world| world.connect_listener(index));

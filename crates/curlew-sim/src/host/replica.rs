@@ -18,6 +18,7 @@ use rand::Rng;
 use super::gateway::LinkAddress;
 use super::{Exit, Observations, ThreadKind, parse_host};
 use crate::application::{QUERY_NAME, USER_ROLE, get_interpreter, take_attempt_reports, take_last_work};
+use crate::check::TaskStarts;
 use crate::clients::create_auth;
 use crate::coverage::{Fault, Path};
 use crate::faults::Survey;
@@ -100,7 +101,13 @@ impl Replica {
 
     /// Reads the clock that the executor will have in a step that takes `input_limit` inputs, and the results of that
     /// step. The last fault of the executor or the worker ends at `disturbed_until`.
-    fn follow_executor(&mut self, now: Duration, input_limit: usize, disturbed_until: Duration) {
+    fn follow_executor(
+        &mut self,
+        now: Duration,
+        input_limit: usize,
+        disturbed_until: Duration,
+        task_starts: &mut TaskStarts,
+    ) {
         let inputs = self.executor.inbox.iter().take(input_limit);
         for input in inputs.clone() {
             if let ExecutorInput::SetClock(clock) = input {
@@ -112,7 +119,9 @@ impl Replica {
         for input in inputs {
             let ExecutorInput::SlowCallFinished(result) = input else { continue };
             let sent_at = self.slow_job_starts.pop_front().expect("each result has a job");
-            if let Some((task, time_ms)) = result.get_timed_task().filter(|_| sent_at < disturbed_until) {
+            let Some((task, time_ms)) = result.get_timed_task() else { continue };
+            task_starts.add_timed_result(&task.occurrence, time_ms.max(self.executor_time_ms));
+            if sent_at < disturbed_until {
                 let wait = Duration::from_millis(time_ms.saturating_sub(self.executor_time_ms));
                 self.observations.waiting_tasks.add_result(&task.occurrence, now, now - sent_at, wait);
             }
@@ -248,7 +257,12 @@ impl World {
         let replica = process.replica.as_mut().expect("only a node has machines");
         let (mut job_time_ms, mut starts_survey) = (None, false);
         match kind {
-            ThreadKind::Executor => replica.follow_executor(now.monotonic, input_limit, disturbed_until),
+            ThreadKind::Executor => replica.follow_executor(
+                now.monotonic,
+                input_limit,
+                disturbed_until,
+                &mut self.checker.calls.task_starts,
+            ),
             ThreadKind::Driver => starts_survey = replica.follow_survey(now.monotonic, input_limit),
             ThreadKind::SpeculationWorker => {
                 if let Some((time_ms, sent_at)) = replica.job_times.pop_front() {

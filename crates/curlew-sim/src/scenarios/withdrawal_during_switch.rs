@@ -26,7 +26,9 @@ fn withdraw_during_switch(
         world.add_guest(GUEST, vec![format_room(0), format_room(1)]);
     }
     world.run_for(ms(500));
-    assert!(world.clients.listeners.iter().all(|listener| listener.guest.unwrap().joined_seq.is_some()));
+    assert!(
+        world.clients.listeners.iter().all(|listener| listener.guest.as_ref().unwrap().joined_seq.is_some())
+    );
 
     let switch_count = world.checker.coverage.get_count(Path::GatewaySwitch);
     world.stall_threads(stalled, &[ThreadKind::Router], ms(3000));
@@ -58,7 +60,9 @@ fn a_withdrawal_by_a_row_is_not_missed_and_the_other_room_loses_nothing() {
 fn a_withdrawal_by_a_deploy_is_not_missed() {
     run_scenario(|world, members| {
         withdraw_during_switch(world, members, |world, leader| world.deploy_version(leader, INDEX_VERSION));
-        assert!(world.clients.listeners.iter().all(|listener| listener.guest.unwrap().left_count == 2));
+        assert!(
+            world.clients.listeners.iter().all(|listener| listener.guest.as_ref().unwrap().left_count == 2)
+        );
     });
 }
 

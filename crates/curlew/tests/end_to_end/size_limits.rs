@@ -267,14 +267,18 @@ fn a_call_is_not_rejected_for_the_memory_of_many_slow_calls() {
     deploy_source(&cluster, &format!("{SOURCE}{source}"), &[]).unwrap();
     let callers = Vec::from_iter((0..16).map(|id| create_caller(&cluster, &format!("admin{id}"), "admin")));
     // Each call holds its memory until its time limit.
-    let is_rejected = |id: usize| {
-        callers[id].send("holdMemory", json!({ "id": id })).body["error"]["code"] == "memory_limit_exceeded"
+    let is_refused = |id: usize| {
+        let error = callers[id].send("holdMemory", json!({ "id": id })).body["error"].take();
+        assert!(error["code"] == "time_limit_exceeded" || error["code"] == "overloaded", "{error}");
+        error["code"] == "overloaded"
     };
-    let has_rejection = std::thread::scope(|scope| {
-        let calls = Vec::from_iter((0..callers.len()).map(|id| scope.spawn(move || is_rejected(id))));
-        calls.into_iter().any(|call| call.join().unwrap())
+    // A round shows something only if a call waits for its whole timeout.
+    (0..3).any(|_| {
+        std::thread::scope(|scope| {
+            let calls = Vec::from_iter((0..callers.len()).map(|id| scope.spawn(move || is_refused(id))));
+            calls.into_iter().any(|call| call.join().unwrap())
+        })
     });
-    assert!(!has_rejection);
 }
 
 #[test]
