@@ -81,6 +81,8 @@ pub struct Cluster {
     pub outcomes: BTreeMap<CallId, (CallResult, Cursor)>,
     pub history_page_count: usize,
     pub is_banned: bool,
+    /// The last access check that continued a search for a withdrawal.
+    pub continued_check: Option<AccessCheck>,
     /// Whether an HTTP call with `sent_ms` 0 gets `call_expired`, instead of failing the test.
     pub refuses_expired_calls: bool,
     /// A request with an access check of this subject passes its time limit.
@@ -100,6 +102,7 @@ impl Cluster {
             time_ms: 0,
             history_page_count: 0,
             is_banned: false,
+            continued_check: None,
             refuses_expired_calls: false,
             slow_subject: None,
             max_authorized_room_count: usize::MAX,
@@ -300,6 +303,9 @@ impl NodeLink {
                     () => AccessVerdict::AllowedThrough(seq),
                 };
                 let verdicts = checks.iter().map(create_verdict).collect();
+                if let Some(check) = checks.iter().find(|check| check.search.is_some()) {
+                    cluster.continued_check = Some(check.clone());
+                }
                 self.responses.push(LinkResponse::Access(AccessResponse::Checked { id, verdicts }));
             }
             LinkRequest::Access(request) => unreachable!("{request:?}: the model starts no watch"),

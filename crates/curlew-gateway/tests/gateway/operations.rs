@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use curlew_gateway::{GatewayConfig, Topology};
-use curlew_protocol::access::{AccessResponse, AccessVerdict};
+use curlew_protocol::access::{AccessResponse, AccessVerdict, WithdrawalSearch};
 use curlew_protocol::frame::{ClientFrame, JoinQuery};
 use curlew_protocol::link::LinkResponse;
-use curlew_types::Seq;
 use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
+use curlew_types::{Position, Seq};
 use serde_json::json;
 
 use crate::model::{create_config, mint_token, to_payload};
@@ -152,6 +152,31 @@ fn a_gap_notice_precedes_left_if_the_node_lacks_the_states_before_the_withdrawal
         simulation.read_transcript(0, 100),
         ["gap guarded HistoryExpired 1", "left guarded access_denied"]
     );
+}
+
+/// Without the bounds, the search under a slow rule would start again with each check, and never end.
+#[test]
+fn the_next_check_continues_an_unfinished_search_for_a_withdrawal() {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+    simulation.add_client(None);
+    simulation.join(0, &["guarded"]);
+    assert_eq!(simulation.read_transcript(0, 10), ["joined 0"]);
+    let (through, search) =
+        (Position::end_of(Seq(1)), WithdrawalSearch { refused_seq: Seq(3), is_finished: false });
+    let mut first_verdict = Some(AccessVerdict::Searching(through, search));
+    simulation.map_response = Box::new(move |mut response| {
+        if let LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) = &mut response
+            && let Some(verdict) = first_verdict.take()
+        {
+            verdicts.fill(verdict);
+        }
+        vec![response]
+    });
+    simulation.cluster.is_banned = true;
+    (0..3).for_each(|_| _ = simulation.cluster.commit(&["guarded"], &json!(null)));
+    assert_eq!(simulation.read_transcript(0, 100), ["guarded 1", "left guarded access_denied"]);
+    let bounds = simulation.cluster.continued_check.as_ref().map(|check| (check.through, check.search));
+    assert_eq!(bounds, Some((through, Some(search))));
 }
 
 /// The old token allowed the event, but the check that is pending runs under the new one.

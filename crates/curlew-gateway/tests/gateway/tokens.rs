@@ -689,3 +689,36 @@ fn upload_outlasts_its_token_on_a_credential_gateway_that_rechecks_access() {
     };
     assert!(is_upload_answered(|_| {}, fail_next_check));
 }
+
+#[test]
+fn a_check_that_fails_during_a_suspension_gets_its_verdict_under_the_next_token() {
+    for (is_banned, expected) in
+        [(false, &["guarded 1"][..]), (true, &["gap guarded HistoryExpired 1", "left guarded access_denied"])]
+    {
+        let token = mint_token("ann", &[], START_UNIX_TIME_MS, Duration::from_secs(2));
+        let mut simulation = start_listener(token, "guarded");
+        let args = Payload::from_value(&json!({ "text": "x".repeat(20_000) })).unwrap();
+        let mut message = simulation
+            .encode_message(0, &ClientFrame::Query { id: 9, name: "readSeq".into(), args, after: None });
+        simulation.send_encoded(0, &mut message[..10_000]);
+        // The event precedes the expiry, and its check is pending until after it.
+        simulation.cluster.commit(&["guarded"], &json!(null));
+        for verdict in [AccessVerdict::Postponed, AccessVerdict::Failed] {
+            simulation.map_response = Box::new(move |mut response| {
+                if let LinkResponse::Access(AccessResponse::Checked { verdicts, .. }) = &mut response {
+                    verdicts.fill(verdict.clone());
+                }
+                vec![response]
+            });
+            assert_eq!(simulation.read_transcript(0, 2_500), [""; 0]);
+        }
+        simulation.cluster.is_banned = is_banned;
+        simulation.map_response = Box::new(|response| vec![response]);
+        simulation.send_encoded(0, &mut message[10_000..]);
+        let token = mint_token("ann", &[], START_UNIX_TIME_MS, HOUR);
+        simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+        let mut transcript = simulation.read_transcript(0, 500);
+        transcript.sort();
+        assert_eq!(transcript, [&["authenticated"], expected, &["result 1"]].concat());
+    }
+}

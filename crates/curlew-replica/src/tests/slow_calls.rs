@@ -56,6 +56,8 @@ pub(super) struct Leader {
     outcomes: Vec<(u64, String)>,
     /// The key of each committed task, with any error's code.
     pub task_outcomes: Vec<String>,
+    /// The time for which each committed task was due.
+    task_due_times_ms: Vec<u64>,
     pub refusals: Vec<CallError>,
     redirect_count: usize,
     /// The time of each committed record.
@@ -91,6 +93,7 @@ impl Leader {
             jobs: VecDeque::new(),
             outcomes: Vec::new(),
             task_outcomes: Vec::new(),
+            task_due_times_ms: Vec::new(),
             refusals: Vec::new(),
             redirect_count: 0,
             record_times_ms: Vec::new(),
@@ -134,6 +137,7 @@ impl Leader {
                     if let Origin::Task(task) = record.origin {
                         let code =
                             record.result.err().map(|error| format!(" {}", error.code)).unwrap_or_default();
+                        self.task_due_times_ms.push(task.due_ms);
                         self.task_outcomes.push(format!("{}{code}", task.key.as_str().unwrap()));
                     }
                 }
@@ -674,6 +678,24 @@ fn a_recurring_task_that_reads_the_time_coalesces_what_it_missed_between_its_run
     leader.now = Duration::from_millis(4_100);
     leader.run_jobs_until(Duration::from_millis(4_900));
     assert_eq!(leader.task_outcomes, ["timed"; 2]);
+}
+
+#[test]
+fn a_delayed_occurrence_coalesces_what_it_missed_in_a_later_outage() {
+    let mut leader = Leader::start();
+    leader.send_call(create_json_call("scheduleTimedSpin", 3, 1, "{}"));
+    leader.advance_time(Duration::from_millis(1_100));
+    // The occurrence at 2 s comes due during the first run. Its own run is lost with the permit.
+    leader.now = Duration::from_millis(2_050);
+    leader.run_job();
+    assert_eq!((leader.task_outcomes.len(), leader.jobs.len()), (1, 1));
+    leader.send_input(ExecutorInput::SetPermit(None));
+    leader.now = Duration::from_millis(4_100);
+    leader.grant_permit(2);
+    leader.run_jobs_until(Duration::from_secs(9));
+    let due_times_s =
+        Vec::from_iter(leader.task_due_times_ms.iter().map(|due_ms| (due_ms - START_MS) / 1_000));
+    assert_eq!(due_times_s[..3], [1, 2, 5]);
 }
 
 #[test]

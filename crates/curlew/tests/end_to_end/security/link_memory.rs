@@ -139,7 +139,18 @@ fn a_caller_with_many_connections_and_large_keys_gets_no_other_join_refused() {
 #[test]
 fn requests_that_arrive_faster_than_the_router_handles_them_stay_within_the_memory_limit() {
     let cluster = start_small_node();
-    let mut link = Link::open(&cluster);
+    flood_router(Link::open(&cluster), EXCESS_REQUEST_COUNT);
+    // A single reader can run the router itself, which paces it. Several readers queue behind each other.
+    std::thread::scope(|scope| {
+        for link in [(); 4].map(|()| Link::open(&cluster)) {
+            scope.spawn(|| flood_router(link, EXCESS_REQUEST_COUNT / 4));
+        }
+    });
+    assert!(is_within_memory_limit(&cluster));
+}
+
+/// Subscribes and unsubscribes `round_count` times without waiting for an answer.
+fn flood_router(mut link: Link, round_count: u64) {
     let (rooms, mut bytes) = (list_rooms(0), vec![link.version]);
     for request in
         [LinkRequest::Subscribe { id: 1, rooms: rooms.clone() }, LinkRequest::Unsubscribe { rooms }]
@@ -147,11 +158,11 @@ fn requests_that_arrive_faster_than_the_router_handles_them_stay_within_the_memo
         encode_link_message(&WireRequest::Plain(request), &mut bytes);
     }
     let sender = link.connection.get_sender();
-    for _ in 0..EXCESS_REQUEST_COUNT {
+    for _ in 0..round_count {
         sender.send(bytes.clone()).unwrap();
         sender.wait_until_drained();
     }
-    assert!(link.is_open() && is_within_memory_limit(&cluster));
+    assert!(link.is_open());
 }
 
 #[test]
