@@ -21,11 +21,19 @@ pub(crate) struct Guest {
     pub left_count: usize,
     /// The rooms whose `left` notices must follow its current socket's gap notice at once.
     pub due_left_rooms: Vec<RoomAddress>,
+    /// The rooms of its current socket's last gap notice before `joined`.
+    pub resume_gap_rooms: Vec<RoomAddress>,
 }
 
 impl Guest {
     pub fn new(number: usize) -> Self {
-        Self { number, joined_seq: None, left_count: 0, due_left_rooms: Vec::new() }
+        Self {
+            number,
+            joined_seq: None,
+            left_count: 0,
+            due_left_rooms: Vec::new(),
+            resume_gap_rooms: Vec::new(),
+        }
     }
 
     pub fn create_auth(&self) -> Arc<Auth> {
@@ -50,15 +58,17 @@ impl World {
             !has_gap || (name == "left" && *guest.due_left_rooms.remove(0) == *room),
             "F1: a gap notice for a room that the guest keeps, although no event has expired"
         );
+        let parse_gap_rooms =
+            || serde_json::from_value(data["rooms"].clone()).expect("a gap notice has rooms");
         match (name, cursor, &mut listener.stream) {
             ("gap", None, Some(_))
                 if data["reason"] == "history_expired" && self.checker.keeps_all_history =>
             {
-                guest.due_left_rooms =
-                    serde_json::from_value(data["rooms"].clone()).expect("a gap notice has rooms");
+                guest.due_left_rooms = parse_gap_rooms();
                 assert!(!guest.due_left_rooms.is_empty(), "a gap notice names no room");
                 return true;
             }
+            ("gap", ..) if guest.joined_seq.is_none() => guest.resume_gap_rooms = parse_gap_rooms(),
             ("joined", Some(cursor), _) => guest.joined_seq = Some(cursor.position.seq),
             ("message", Some(cursor), _) => self.checker.check_guest_delivery(guest.number, room, cursor),
             ("left", None, Some(stream)) => {
@@ -68,7 +78,11 @@ impl World {
                     self.checker.check_guest_removal(guest.number, room, start);
                     self.checker.coverage.record(Path::AccessWithdrawn);
                 }
-                if !has_gap {
+                // The `seq` of a later epoch's notice can precede records that the recovery has lost.
+                let may_have_later_epoch_gap = guest.joined_seq.is_none()
+                    && self.checker.count_epochs() > 1
+                    && guest.resume_gap_rooms.iter().any(|gap_room| **gap_room == *room);
+                if !has_gap && !may_have_later_epoch_gap {
                     self.checker.check_guest_completeness(guest.number, room, stream);
                 }
                 assert!(stream.events.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");

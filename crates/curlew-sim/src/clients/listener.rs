@@ -98,6 +98,7 @@ impl World {
         self.close_socket_at_gateway(socket);
         if let Some(guest) = &mut self.clients.listeners[index].guest {
             (guest.joined_seq, guest.due_left_rooms) = (None, Vec::new());
+            guest.resume_gap_rooms.clear();
         }
         let delay = self.draw_retry_delay();
         self.schedule_after(delay, move |world| world.connect_listener(index));
