@@ -137,3 +137,41 @@ A fourth model replaced the checks that the readings above left looser. No other
 In the last, the product is right. a382b02 counts a call that passes the rate limit and is then refused, and limits.md says so. A queue that admits six calls of a burst of eight
 therefore guarantees six commits a second. The bound of 72 tested the refund, which was removed before that release. The test's own slack was a second that it did not count,
 and it missed the calls that the gateway refuses behind a shed one.
+
+## A reading of 8920101 to 4b4371d
+
+A model that wrote none of these changes read each change to an existing test or check. The verdicts are model-labelled. Nobody else has checked its own replacements.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The three checks above | Stricter | Each exemption is narrower, and the rate is exact. |
+| The model's next occurrence (f113880) | Weakened, and restored | Any task under four intervals behind could skip its coalescing. Now it must have come due during slow runs of its declaration that read the time. |
+| A guest's gap notice (5930dcd) | Weakened, and restored | Notices were only counted. Now each named room must be left at once, and a `left` without a notice needs every event through the withdrawal. A needless notice right before `left` still passes. |
+| `a_call_is_not_rejected_for_the_memory_of_many_slow_calls` | Weakened, and restored | It had one round in place of three. It now also refuses any other error. |
+| Resumes in the gateway's `scenarios` and `operations`, and `an_event_stream_and_the_listen_command_…` (5930dcd) | As strict | The transcripts are exact, with the new notice. |
+| `token_refresh_checks_each_room_again_…` (5930dcd) | As strict | `authenticated` follows an event that it preceded. The transcript is exact. |
+| Two expected failures in `past_states`, and `a_resume_after_a_withdrawal_…` (5930dcd) | Justified | They demanded the events, and now accept their absence. The events are still not delivered, but a gap notice says so, which P3 allows. |
+| `a_link_stays_open_while_its_subscriptions_fit_the_memory`, merged with the test of the peak memory (c51426e) | As strict again | For a time only 10 requests had to be accepted, where 24 were. Since 2ded37a removed that limit, the link must stay open through 400. The peak memory is an expected failure, as before. |
+| The gateway's model of `Unsubscribe` (c51426e) | As strict | It also accepts a room that it has refused, once. |
+| Four expected failures of `histories`, moved to `activity` (e969d29) | As strict | Each keeps its trigger, and demands the right outcome. `check_rivalry` is stricter. |
+| Expected failures that now pass, in `tokens`, `room_access`, `slow_calls`, `schema`, `stored_bundles` and `deploys` | As strict | Their triggers and assertions remain. |
+| The Rust client's comparison of HTTP attempts (376cc55) | Justified | It ignores only the send time, which differs by design. |
+| The setup of the conformance test of an expired token without a successor (bdb8d10) | Justified | It repeats only if the connection closed before the mutation committed. The token's lifetime and the assertions are the same. |
+| `the feed is emptied when a reload finds no zones` (bdb8d10) | As strict | Each connection gets the notice once, and the assertion is the same. |
+| `call_that_a_shard_held_for_too_long_does_not_run` (53a7f13) | As strict, with another trigger | A blocked shard and a redirect hold the call. The test no longer covers a wait for unavailable nodes. |
+| `shared_memory` and `router` (8e7f003 to 9565f8d) | As strict | Only a signature and imports changed. |
+
+The new check of a guest's last events failed on seeds 887 and 1455, and was itself wrong. Both guests had a gap notice, from a later epoch, whose `seq` preceded
+records that the recovery had lost. The check now accepts a resume's notice after a change of epoch, whatever its `seq`.
+
+The reader also turned off 36 parts of the Rust fixes, one at a time, and ran the related tests. The fixes of the clients and of old HTTP requests were not among them. No test failed for these:
+
+| Part | Test now |
+|---|---|
+| A gateway returns the bounds of a search | `the_next_check_continues_an_unfinished_search_for_a_withdrawal` |
+| A new token restarts a check that waited for it | `a_check_that_fails_during_a_suspension_gets_its_verdict_under_the_next_token` |
+| A task does not catch up after a later outage | `a_delayed_occurrence_coalesces_what_it_missed_in_a_later_outage` |
+| A link's reader waits for the router | `requests_that_arrive_faster_than_the_router_…` also floods four links at once. |
+| A caller gets only a share of the subscriptions | None: 2ded37a has removed that limit. |
+| Only an occurrence inside the delayed period catches up | None is scripted. The simulator's model has that rule, but no seed was shown to reach it. |
+| Earlier writes do not count in a scan of a past state | None was added. The switch undid only half of the fix, and `a_past_state_outlasts_many_earlier_writes_…` was an expected failure before it. |
