@@ -14,17 +14,31 @@ pub(crate) fn link_superseded_files(
     checkpoint: Option<&Checkpoint>,
     label: &str,
 ) -> Result<String> {
-    let (disk, prefix) = (&directory.0, format!("{NODE_FILE_PREFIX}superseded-{label}."));
+    let prefix = format!("{NODE_FILE_PREFIX}superseded-{label}.");
     // The remains of an interrupted attempt.
-    for name in disk.list_files().map_err(|error| StorageError::from_io(".", error))? {
-        if name.starts_with(&prefix) {
+    remove_prefixed_files(directory, &prefix)?;
+    if let Err(error) = create_prefixed_files(directory, checkpoint, &prefix) {
+        // Without hard links, a partial copy would keep the disk full. The original files are still in place.
+        remove_prefixed_files(directory, &prefix)?;
+        return Err(error);
+    }
+    Ok(prefix)
+}
+
+fn remove_prefixed_files(directory: &Directory, prefix: &str) -> Result<()> {
+    for name in directory.0.list_files().map_err(|error| StorageError::from_io(".", error))? {
+        if name.starts_with(prefix) {
             directory.remove_entry(&name)?;
         }
     }
+    Ok(())
+}
+
+fn create_prefixed_files(directory: &Directory, checkpoint: Option<&Checkpoint>, prefix: &str) -> Result<()> {
     let mut linked_names = BTreeSet::new();
     let mut link_files = |names: Vec<FileName>| {
         names.into_iter().filter(|name| linked_names.insert(*name)).try_for_each(|name| {
-            match disk.link_file(&name.to_string(), &format!("{prefix}{name}")) {
+            match directory.0.link_file(&name.to_string(), &format!("{prefix}{name}")) {
                 // A compacted segment, or a range file that a scrub has found damaged.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 result => result.map_err(|error| StorageError::from_io(name, error)),
@@ -43,8 +57,7 @@ pub(crate) fn link_superseded_files(
     link_files(list_segments()?)?;
     copy_marker(directory, &format!("{prefix}{}", FileName::Marker))?;
     link_files(list_segments()?)?;
-    directory.sync()?;
-    Ok(prefix)
+    directory.sync()
 }
 
 /// Copies the marker, if it is readable. It changes in place, so a link could come to list other segments.

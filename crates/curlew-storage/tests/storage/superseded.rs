@@ -1,5 +1,7 @@
 //! The files that a node keeps when a forced recovery replaces its data.
 
+use std::collections::BTreeSet;
+
 use curlew_storage::{MemoryDisk, Wal, WalRecovery};
 
 use crate::fixture::{LogModel, Trees, WAL_CONFIG, create_random, open_store, open_wal};
@@ -42,4 +44,18 @@ fn superseded_files_outlast_their_replacement_after_a_power_loss_at_any_operatio
             return;
         }
     }
+}
+
+#[test]
+fn full_disk_leaves_no_partial_set_of_superseded_files() {
+    let disk = MemoryDisk::new(1);
+    let _wal = Wal::create(disk.to_shared(), WAL_CONFIG).unwrap();
+    let store = open_store(&disk);
+    Trees::generate(&mut create_random(1), 50).write_checkpoint(&store).unwrap();
+    let list_names = || BTreeSet::from_iter(disk.to_shared().list_files().unwrap());
+    let expected_names = list_names();
+
+    disk.set_capacity_bytes(Some(0));
+    assert!(store.keep_superseded_files("1-2").unwrap_err().is_disk_full());
+    assert_eq!(list_names(), expected_names);
 }
