@@ -46,3 +46,4 @@ It does not check the timing.
 
 **Seeds.** Of 4,200 seeds of `forced_recoveries_amid_faults_end_in_one_history`, 3020 and 4380 fail, also without this fix. After two recoveries, two nodes have only heard of the history that the test's operator
 empties. The kept side does not list them as rivals, so that operator never empties them. Their own status gives the right advice, and the other three serve.
+The test's operator was wrong, and [is corrected](bug-recovery-verdicts-after-pauses-and-late-reports.md).

@@ -1,9 +1,7 @@
 //! Whether this node's history was in use after a forced recovery had replaced it.
 //!
-//! Logs do not show that, and no wall clock is trusted. So each side keeps one time in memory, and reports pass it on
-//! as an age. It survives restarts for as long as one node that knows it keeps running.
-
-use std::ops::RangeInclusive;
+//! Logs do not show that, and no wall clock is trusted. So each side keeps its times in memory, and reports pass them on
+//! as ages. They survive restarts for as long as one node that knows them keeps running.
 
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
@@ -13,6 +11,12 @@ use crate::message::Report;
 
 /// A longer time without a majority is an outage.
 const MAX_MAJORITY_GAP_US: i64 = MAJORITY_TIMEOUT_MS as i64 * 1000;
+/// Beyond this count the two oldest periods are merged, which can only protect more writes.
+const MAX_PERIOD_COUNT: usize = 16;
+/// A report dates a recovery too early by up to its round trip. Beyond this one it is imprecise.
+const MAX_PRECISE_ROUND_TRIP_US: u64 = 250_000;
+/// How long a protection waits for a precise report.
+const MAX_PROTECTION_DELAY_US: i64 = 2_000_000;
 
 /// A time of one history, on this boot's clock. It is negative if it precedes that clock's origin.
 #[derive(Default)]
@@ -35,14 +39,58 @@ impl HistoryTime {
     }
 }
 
+/// The periods in which one history had a majority without an outage, as ascending start and end times on this
+/// boot's clock.
+#[derive(Default)]
+pub(crate) struct MajorityPeriods {
+    history: History,
+    bounds_us: Vec<(i64, i64)>,
+}
+
+impl MajorityPeriods {
+    fn get_bounds_us(&self, history: History) -> &[(i64, i64)] {
+        if self.history == history { &self.bounds_us } else { &[] }
+    }
+
+    pub fn list_ages_us(&self, history: History, now_us: u64) -> Vec<(u64, u64)> {
+        let get_age_us = |time_us: i64| (now_us as i64).abs_diff(time_us);
+        self.get_bounds_us(history).iter().map(|&(start, end)| (get_age_us(start), get_age_us(end))).collect()
+    }
+
+    fn insert_period(&mut self, history: History, start_us: i64, end_us: i64) {
+        if std::mem::replace(&mut self.history, history) != history {
+            self.bounds_us.clear();
+        }
+        self.bounds_us.push((start_us, end_us));
+        self.bounds_us.sort_unstable();
+        self.bounds_us.dedup_by(|(next_start_us, next_end_us), (_, end_us)| {
+            let is_adjacent = *next_start_us <= *end_us + MAX_MAJORITY_GAP_US;
+            if is_adjacent {
+                *end_us = (*end_us).max(*next_end_us);
+            }
+            is_adjacent
+        });
+        if self.bounds_us.len() > MAX_PERIOD_COUNT {
+            self.bounds_us[0].1 = self.bounds_us.remove(1).1;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Activity {
     /// When `newest_membership`'s history was founded.
     pub founded_at: HistoryTime,
     /// The last time at which the history of this node's data had a majority, and no outage since its last write.
     pub active_at: HistoryTime,
-    /// The latest period in which this boot had a majority without an outage.
-    majority_period_us: Option<RangeInclusive<i64>>,
+    pub majority_periods: MajorityPeriods,
+    /// The last time at which this node itself had a majority.
+    majority_at: HistoryTime,
+    /// The commit index at `majority_at`.
+    majority_commit_index: u64,
+    /// Writes up to this index had committed before the last outage.
+    outage_commit_index: u64,
+    /// When a report first called for a protection of this node's history.
+    first_report_at: HistoryTime,
 }
 
 impl Report {
@@ -59,14 +107,21 @@ impl Consensus {
         }
         let (history, now_us) = (self.get_log_end_membership().history, self.get_now_us() as i64);
         let is_recent = |time_us: i64| time_us >= now_us - MAX_MAJORITY_GAP_US;
-        // A leader steps down in an outage, so a write of its term followed the last one.
-        if self.activity.active_at.get_time_us(history).is_some_and(is_recent)
-            || self.find_last_write().term == self.raft.term
-        {
-            self.activity.active_at.advance_time(history, Some(now_us));
+        let commit_index = self.leader_commit_index.max(self.get_commit_index());
+        let (last_write, activity) = (self.find_last_write(), &mut self.activity);
+        let majority_at_us = activity.majority_at.get_time_us(history);
+        if !majority_at_us.is_some_and(is_recent) {
+            activity.outage_commit_index = majority_at_us.map_or(0, |_| activity.majority_commit_index);
         }
-        let period = self.activity.majority_period_us.take().filter(|period| is_recent(*period.end()));
-        self.activity.majority_period_us = Some(period.map_or(now_us, |period| *period.start())..=now_us);
+        // The term alone does not date a write, because a paused leader keeps its term through an outage.
+        if activity.active_at.get_time_us(history).is_some_and(is_recent)
+            || (last_write.term == self.raft.term && last_write.index > activity.outage_commit_index)
+        {
+            activity.active_at.advance_time(history, Some(now_us));
+        }
+        activity.majority_at.advance_time(history, Some(now_us));
+        activity.majority_commit_index = commit_index;
+        activity.majority_periods.insert_period(history, now_us, now_us);
     }
 
     pub(crate) fn learn_activity(&mut self, report: &Report) {
@@ -76,6 +131,16 @@ impl Consensus {
         }
         if active == self.get_log_end_membership().history {
             self.activity.active_at.advance_time(active, report.convert_age(report.activity_age_us));
+            for &(start_age_us, end_age_us) in report.majority_period_ages_us.iter().take(MAX_PERIOD_COUNT) {
+                // The latest start and the earliest end, so that a period does not grow as nodes pass it on.
+                let start_us = (self.get_now_us() as i64).saturating_sub_unsigned(start_age_us);
+                let end_us = report.convert_age(Some(end_age_us));
+                if let Some(end_us) =
+                    end_us.filter(|end_us| (start_us..=self.get_now_us() as i64).contains(end_us))
+                {
+                    self.activity.majority_periods.insert_period(active, start_us, end_us);
+                }
+            }
         }
     }
 
@@ -92,9 +157,22 @@ impl Consensus {
         // A majority that has returned since may have committed a pending call, and an unused recovery loses nothing.
         let counts_later_period = report.is_recovery_unused && active_at_us.is_some();
         active_at_us >= Some(command_at_us)
-            || self.activity.majority_period_us.as_ref().is_some_and(|period| {
-                period.contains(&command_at_us) || (counts_later_period && *period.end() >= command_at_us)
+            || self.activity.majority_periods.get_bounds_us(history).iter().any(|&(start_us, end_us)| {
+                end_us >= command_at_us && (start_us <= command_at_us || counts_later_period)
             })
+    }
+
+    /// Returns whether a protection, which is final, waits for a more precise report than `report`.
+    /// A paused peer answers late, and a restarted one may yet learn the command's time from its own peers.
+    pub(crate) fn defer_protection(&mut self, report: &Report) -> bool {
+        let (history, now_us) = (self.membership.history, self.get_now_us() as i64);
+        let is_imprecise = self.get_now_us().saturating_sub(report.probe_sent_at_us)
+            > MAX_PRECISE_ROUND_TRIP_US
+            || (report.history_age_us.is_none() && !report.condition.acknowledges());
+        let is_active = self.activity.active_at.get_time_us(history) >= Some(now_us - MAX_MAJORITY_GAP_US);
+        let first_report_at_us = self.activity.first_report_at.get_time_us(history).unwrap_or(now_us);
+        self.activity.first_report_at.advance_time(history, Some(first_report_at_us));
+        is_imprecise && !is_active && now_us < first_report_at_us + MAX_PROTECTION_DELAY_US
     }
 
     /// Returns whether this node's log is of the newest history, and holds no write since a recovery started that.

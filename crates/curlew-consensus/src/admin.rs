@@ -15,6 +15,8 @@ const MAX_OPERATION_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(40);
 /// How long `recover` waits for the members that have not answered.
 const RECOVERY_SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it waits after a start or a long pause. A connection, a handshake and a probe take three round trips.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Operation {
     /// The caller's id. Operations are keyed by a random one, because the caller may reuse its own.
@@ -202,7 +204,10 @@ impl Consensus {
             // A member that has answered may hold the newest log, and may have founded the new history already.
             _ if silent_names.iter().any(|name| answered_names.contains(name)) => false,
             Some(request) => silent_names.iter().all(|name| request.silent_names.contains(name)),
-            None => silent_names.is_empty() || self.run_time >= survey_deadline,
+            None => {
+                silent_names.is_empty()
+                    || self.run_time >= survey_deadline.max(self.resumed_at + RECONNECTION_TIMEOUT)
+            }
         };
         match founder {
             Err(AdminError::RecoveryNotNeeded) => Some(Err(AdminError::RecoveryNotNeeded)),

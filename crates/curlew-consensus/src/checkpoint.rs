@@ -47,6 +47,8 @@ pub(crate) struct CatchUp {
     /// The write that records that a checkpoint is expected, while the record stands.
     pub expectation_write: Option<WriteId>,
     pub is_installing: bool,
+    /// An install of `replacement` was cancelled.
+    pub has_failed_replacement: bool,
     /// The highest evicted entry that could not be read from the WAL. Compaction must not keep it.
     pub unreadable_index: u64,
     next_reminder_at: Duration,
@@ -146,6 +148,7 @@ impl Consensus {
     pub fn cancel_checkpoint_install(&mut self) {
         self.founding.restore_started_at = None;
         self.catch_up.is_installing = false;
+        self.catch_up.has_failed_replacement = self.catch_up.replacement.is_some();
         self.needs_flush = true;
     }
 

@@ -29,6 +29,8 @@ use crate::writes::Writes;
 pub(crate) const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
 /// A node whose log lacks more committed entries than this is catching up.
 const MAX_MISSING_ENTRY_COUNT: u64 = 256;
+/// After a pause of this length, peers may have closed their links to this node.
+const MIN_LONG_PAUSE: Duration = Duration::from_secs(1);
 
 /// One node's part in consensus.
 pub struct Consensus {
@@ -40,6 +42,8 @@ pub struct Consensus {
     /// `now` without the time for which this process was paused. Timers that suspect a peer run on
     /// it, so that a node does not blame others for its own silence.
     pub(crate) run_time: Duration,
+    /// The `run_time` of the last long pause, or zero. The links to peers may have had to connect since.
+    pub(crate) resumed_at: Duration,
     next_tick_at: Duration,
 
     pub(crate) raft: Raft<Log>,
@@ -216,6 +220,7 @@ impl Consensus {
             rng,
             now,
             run_time: Duration::ZERO,
+            resumed_at: Duration::ZERO,
             next_tick_at: Duration::ZERO,
             raft,
             condition: Condition::Empty,
@@ -248,6 +253,9 @@ impl Consensus {
     pub(crate) fn advance_time(&mut self, now: Duration) {
         // A running node is called at least once per heartbeat, so a longer gap was a pause.
         let gap = now.saturating_sub(self.now);
+        if gap >= MIN_LONG_PAUSE {
+            self.resumed_at = self.run_time;
+        }
         self.run_time += gap.min(self.config.timeouts.heartbeat * 2);
         self.now += gap;
         self.stalls.loop_gap.record(self.now, gap);

@@ -14,7 +14,7 @@ use crate::log::{Fingerprint, build_entry};
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 6;
+pub const MESSAGE_VERSION: u32 = 7;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -278,6 +278,8 @@ pub(crate) struct Report {
     pub is_recovery_unused: bool,
     /// The age of [`crate::activity::Activity::active_at`] in the history of `log_end`, if the sender knows it.
     pub activity_age_us: Option<u64>,
+    /// The ages of the start and the end of each known period in which the history of `log_end` had a majority.
+    pub majority_period_ages_us: Vec<(u64, u64)>,
     /// Identifies the newest committed configuration that the sender knows of.
     pub membership_key: (History, LogPosition),
     /// That configuration, unless the prober has it.

@@ -217,6 +217,7 @@ impl Consensus {
             history_age_us: self.activity.founded_at.get_age_us(self.newest_membership.history, now_us),
             is_recovery_unused: self.is_recovery_unused(),
             activity_age_us: self.activity.active_at.get_age_us(log_history, now_us),
+            majority_period_ages_us: self.activity.majority_periods.list_ages_us(log_history, now_us),
             membership_key: self.newest_membership.get_key(),
             membership: None,
             is_creating_cluster: self.is_creating_cluster(),
@@ -252,8 +253,9 @@ impl Consensus {
         if report.condition != Condition::Empty {
             if let Some(membership) = &report.membership {
                 self.forget_abandoned_history();
-                self.protect_writes_from(membership, &report);
-                self.learn_membership(membership);
+                if self.protect_writes_from(membership, &report) {
+                    self.learn_membership(membership);
+                }
             }
             self.learn_activity(&report);
             let (history, position) = report.membership_key;

@@ -74,15 +74,21 @@ impl Consensus {
 
     /// Protects this node's last write if `other`, the configuration in `report`, was recovered without it while
     /// this history was in use. The operator accepted the loss of stopped nodes, which these were not.
-    pub(crate) fn protect_writes_from(&mut self, other: &Membership, report: &Report) {
+    ///
+    /// Returns false if `report` cannot decide that. The node must then not adopt `other` before a later report.
+    pub(crate) fn protect_writes_from(&mut self, other: &Membership, report: &Report) -> bool {
         let own = &self.membership;
         // A recovery awaits the nodes that answered it, and starts at once if all do, while their proofs still last.
         if other.supersedes(own) && !self.is_awaited_by(other) && self.may_have_outlived(other, report) {
             let last_write = self.find_last_write();
             if !other.extends(own.history, last_write) {
-                self.protect_write(Fork { history: own.history, last: last_write });
+                if self.defer_protection(report) {
+                    return false;
+                }
+                self.protect_write(Fork { history: self.membership.history, last: last_write });
             }
         }
+        true
     }
 
     /// Stores `write` unless a later one is protected, and turns back from a recovery that lacks it.

@@ -126,6 +126,11 @@ impl Consensus {
             }
             Condition::Empty if !self.is_listed() => "waiting for `curlew member add`".to_owned(),
             Condition::Empty => format!("joining with an empty disk; {}", self.explain_missing_majority()),
+            _ if self.catch_up.replacement.is_some() && self.catch_up.has_failed_replacement => {
+                "it could not replace its data after a forced recovery, and tries again; without hard links its disk \
+                 needs space for a copy of that data, so free some, or save the data directory elsewhere and empty it"
+                    .to_owned()
+            }
             _ if self.catch_up.replacement.is_some() => format!(
                 "fetching a checkpoint in place of its data, after a forced recovery; {}",
                 self.explain_missing_majority()

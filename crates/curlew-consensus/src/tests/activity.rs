@@ -139,6 +139,18 @@ fn unanswered_call_from_before_the_command_does_not_stop_the_recovery() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a pending call that commits after the command is superseded")]
+fn call_that_commits_after_the_command_survives_a_recovery_with_writes() {
+    let (mut cluster, [_, leader]) = commit_pending_entry_after_recovery(5);
+    let epoch = cluster.get_epoch(leader);
+    cluster.heal();
+    assert!(
+        !cluster.run_until(seconds(10), |cluster| cluster.get_epoch(leader) != epoch),
+        "known issue: a pending call that commits after the command is superseded"
+    );
+}
+
+#[test]
 fn call_that_commits_after_the_command_survives_an_unused_recovery() {
     let (mut cluster, [_, leader]) = commit_pending_entry_after_recovery(0);
     assert!(is_epoch_adopted(&mut cluster, leader));
@@ -209,4 +221,117 @@ fn node_with_an_old_disk_does_not_reclaim_its_id() {
     cluster.heal();
     assert!(!cluster.run_until(seconds(10), |cluster| cluster.get_condition(stopped).has_valid_id()));
     assert!(cluster.get_process(stopped).consensus.rejoin.distrust_reason.contains("its disk is old"));
+}
+
+/// Pauses a majority that has committed an entry which the founder lacks, for the time of a recovery with writes.
+/// The sides stay apart. Returns the cluster, the paused leader and the founder.
+fn pause_majority_during_recovery(has_pending_entry: bool) -> (Cluster, [usize; 2]) {
+    let (mut cluster, [leader, follower, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(1);
+    // Both nodes learn of the commit.
+    cluster.run_for(milliseconds(100));
+    if has_pending_entry {
+        cluster.propose(leader).unwrap();
+    }
+    let term = cluster.get_status(leader).term;
+    [leader, follower]
+        .into_iter()
+        .for_each(|index| cluster.nodes[index].paused_until = cluster.now + seconds(8));
+    recover_on(&mut cluster, founder);
+    cluster.propose(founder).unwrap();
+    cluster.run_for(seconds(8));
+    assert!(cluster.is_ready(leader) && cluster.get_status(leader).term == term);
+    (cluster, [leader, founder])
+}
+
+#[test]
+fn paused_majority_that_resumes_without_a_write_joins_the_recovery() {
+    let (mut cluster, [_, founder]) = pause_majority_during_recovery(false);
+    assert!(is_epoch_adopted(&mut cluster, founder));
+}
+
+#[test]
+fn paused_majority_keeps_a_write_that_its_leader_commits_after_the_pause() {
+    for has_pending_entry in [false, true] {
+        let (mut cluster, [leader, founder]) = pause_majority_during_recovery(has_pending_entry);
+        if !has_pending_entry {
+            cluster.propose(leader).unwrap();
+        }
+        cluster.run_for(seconds(1));
+        cluster.kill(leader);
+        check_both_sides_keep_data(&mut cluster, founder);
+    }
+}
+
+#[test]
+fn majority_that_runs_during_the_command_keeps_its_writes_through_outages_before_and_after_it() {
+    let interrupt_majority = |cluster: &mut Cluster, index: usize| {
+        cluster.kill(index);
+        cluster.run_for(seconds(3));
+        restart_until_ready(cluster, index);
+        cluster.run_for(seconds(1));
+    };
+    // The last count exceeds the number of periods that a node remembers.
+    for outage_count in [1, 2, 20] {
+        let (mut cluster, [leader, follower, founder]) = start_cluster();
+        cluster.isolate(&[founder]);
+        cluster.commit(1);
+        interrupt_majority(&mut cluster, follower);
+        recover_on(&mut cluster, founder);
+        cluster.propose(founder).unwrap();
+        for index in [follower, leader].into_iter().cycle().take(outage_count) {
+            interrupt_majority(&mut cluster, index);
+        }
+        check_both_sides_keep_data(&mut cluster, founder);
+    }
+}
+
+#[test]
+fn delayed_probe_does_not_date_the_command_before_the_outage() {
+    let (mut cluster, [_, follower, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(1);
+    cluster.kill(follower);
+    recover_on(&mut cluster, founder);
+    cluster.commit(1);
+    cluster.run_for(seconds(5));
+    cluster.nodes[founder].paused_until = cluster.now + seconds(10);
+    cluster.heal();
+    cluster.run_for(seconds(10));
+    cluster.restart(follower);
+    assert!(is_epoch_adopted(&mut cluster, founder));
+}
+
+#[test]
+fn stale_node_joins_a_recovery_although_it_first_hears_a_restarted_node() {
+    let (mut cluster, [stale, a, b, founder, restarted]) = start_cluster();
+    cluster.isolate(&[founder, restarted]);
+    cluster.commit(1);
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, founder);
+    cluster.commit(5);
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    cluster.isolate(&[founder]);
+    cluster.restart(restarted);
+    cluster.run_for(seconds(1));
+    cluster.heal();
+    cluster.wait_until("the stale node has joined", |cluster| {
+        cluster.is_ready(stale) && cluster.get_epoch(stale) == cluster.get_epoch(founder)
+    });
+}
+
+#[test]
+fn node_protects_its_writes_when_no_report_dates_the_command() {
+    let (mut cluster, [survivor, a, b, founder, restarted]) = start_cluster();
+    cluster.isolate(&[founder, restarted]);
+    cluster.commit(1);
+    recover_on(&mut cluster, founder);
+    [a, b, founder].into_iter().for_each(|index| cluster.kill(index));
+    cluster.restart(restarted);
+    cluster.run_for(seconds(3));
+    cluster.heal();
+    cluster.run_for(seconds(3));
+    assert!(cluster.get_process(survivor).consensus.rejoin.protected_write.is_some());
 }

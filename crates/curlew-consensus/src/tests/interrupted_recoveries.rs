@@ -1,7 +1,7 @@
 //! Forced recoveries that a further fault interrupts.
 
 use super::cluster::{get_name, milliseconds, seconds};
-use super::disk_faults::{move_to_new_disk, start_cluster};
+use super::disk_faults::{get_reason, move_to_new_disk, start_cluster};
 use super::histories::recover_on;
 use super::node::Checkpoint;
 use crate::{AdminError, Consensus};
@@ -92,4 +92,46 @@ fn recovery_through_a_removed_node_succeeds_when_the_founder_lacks_the_removal()
     assert_ne!(cluster.get_epoch(founder), old_epoch);
     assert!(cluster.get_status(removed).is_removed);
     assert_eq!(cluster.get_epoch(removed), old_epoch);
+}
+
+#[test]
+fn recovery_waits_for_links_to_reconnect_after_a_start_or_a_pause() {
+    for is_paused in [false, true] {
+        let (mut cluster, nodes @ [_, _, behind]) = start_cluster();
+        cluster.isolate(&[behind]);
+        cluster.commit(5);
+        cluster.run_for(seconds(1));
+        let committed_index = cluster.get_committed_index();
+        nodes.into_iter().for_each(|index| move_to_new_disk(&mut cluster, index));
+        cluster.run_for(if is_paused { seconds(5) } else { milliseconds(100) });
+
+        let id = cluster.start_admin(behind, Consensus::recover);
+        if is_paused {
+            cluster.nodes[behind].paused_until = cluster.now + seconds(4);
+            cluster.run_for(seconds(4));
+        }
+        // Three round trips of 1 s.
+        cluster.run_for(seconds(3));
+        cluster.heal();
+        assert_eq!(cluster.wait_for_admin(id), Ok(()));
+        cluster.wait_until_converged();
+        assert!(cluster.get_committed_index() > committed_index);
+    }
+}
+
+#[test]
+fn status_names_a_failed_replacement_of_superseded_data() {
+    let (mut cluster, [superseded, lost, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(5);
+    [superseded, lost].into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, founder);
+    cluster.heal();
+    cluster.restart(superseded);
+    cluster.wait_until("the node needs a replacement", |cluster| {
+        cluster.get_process(superseded).consensus.find_superseded_end().is_some()
+    });
+    cluster.call(superseded, |consensus, _| consensus.cancel_checkpoint_install());
+    assert!(get_reason(&cluster, superseded).contains("needs space for a copy"));
+    cluster.wait_until("the next attempt succeeds", |cluster| cluster.is_ready(superseded));
 }

@@ -183,10 +183,18 @@ fn resolve_rivalries(cluster: &mut Cluster) {
             views.filter(|(_, view)| cluster.get_process(index).consensus.find_rival(view).is_some());
         rivals.map(|(name, _)| parse_name(name)).collect()
     };
+    let mut kept_history = None;
     for index in cluster.find_leader().into_iter().chain(cluster.get_running()) {
         let rivals = list_rivals(cluster, index);
         rivals.iter().for_each(|&rival| check_rivalry(cluster, [index, rival]));
-        for rival in rivals {
+        if rivals.is_empty() {
+            continue;
+        }
+        // A node that has only heard of an emptied history names the kept side as its rival, but not the reverse.
+        let get_history = |index| cluster.get_process(index).consensus.newest_membership.history;
+        let kept_history = *kept_history.get_or_insert(get_history(index));
+        let opposes_kept_side = rivals.iter().any(|&rival| get_history(rival) == kept_history);
+        for rival in if opposes_kept_side { vec![index] } else { rivals } {
             cluster.nodes[rival].wipe();
             cluster.restart(rival);
             cluster.count("rival emptied");
