@@ -11,3 +11,6 @@
 **Cost.** Such a recovery takes up to 2 s longer after a start, and up to 4 s after a pause.
 
 **Test.** `recovery_waits_for_links_to_reconnect_after_a_start_or_a_pause` in `consensus`.
+
+The simulator's `a_silent_majority_loses_its_write` expected this very loss: its command came 0.5 s after a start, and the silence lasted 3 s. That schedule is now
+`a_majority_that_is_silent_right_after_a_start_loses_nothing`. The three older scenarios give the command after 2.5 s, so that the silence still outlasts the survey.

@@ -21,3 +21,8 @@ A majority that is paused with a write in flight is still a rival, since it may 
 
 **Seeds 3020 and 4380.** The test's operator was wrong. It emptied the rivals of each node in turn. A node that had only heard of an emptied history names the kept side as its rival, and rightly keeps its
 data. So the operator emptied the kept side, one node at a time, and never that node. It now keeps the first side that it chose, and empties a node that opposes it. No assertion changed.
+
+Of seeds 0 to 9,999 of `forced_recoveries_amid_faults_end_in_one_history`, two still fail:
+
+- 5546: a node with committed writes that the recovery lacks is a rival through a resumption record that it has logged but not committed. `check_rivalry` counts only committed configurations.
+- 8668: all members are ready at one index of one epoch, but the harness does not count them as converged. The cause is not known.
