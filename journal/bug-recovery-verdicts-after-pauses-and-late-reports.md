@@ -25,4 +25,7 @@ data. So the operator emptied the kept side, one node at a time, and never that 
 Of seeds 0 to 9,999 of `forced_recoveries_amid_faults_end_in_one_history`, two still fail:
 
 - 5546: a node with committed writes that the recovery lacks is a rival through a resumption record that it has logged but not committed. `check_rivalry` counts only committed configurations.
-- 8668: all members are ready at one index of one epoch, but the harness does not count them as converged. The cause is not known.
+- 8668: all members are ready at one index of one epoch, but after two rival recoveries the leader's identity names the history that lost. It applied no entry of that one.
+  Probably both had admitted the same id. Its restart was not tried.
+
+Both pass without these fixes, which change when a recovery starts.
