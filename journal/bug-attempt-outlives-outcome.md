@@ -45,6 +45,12 @@ The Python and TypeScript clients make no HTTP calls. The outbox example's key i
 - A client whose clock is outside the limits spends one more attempt, once for each `HttpClient`.
 - A request fails if a buffering proxy holds its upload for over 4 min. `curlew deploy` ends with `outcome_unknown` after 5 min without a report of progress, counting its upload.
 
+## A slow body (XO1)
+
+A model tester of this fix sent the first attempt through a path of 4 to 5 KiB/s, which kept delivering after the command had committed elsewhere. With all wall clocks at eight times
+their rate, the call committed twice. The send time was compared with the arrival of the head, so that a slow upload would pass. It is now compared with the end of the body.
+The cost is that an upload of over 4 min fails if it has the header, as those of the commands do. `request_whose_send_time_grows_old_during_its_body_is_refused` fails without the fix.
+
 ## What remains
 
 - A client that is paused with both of its clocks stopped looks like one whose clock is slow, and sends another attempt. Refusing both would fail

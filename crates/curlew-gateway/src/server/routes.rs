@@ -451,13 +451,14 @@ fn check_age(headers: &HeaderMap, arrived_ms: u64, input_age: &InputAge) -> Resu
     let sent_ms: u64 = text.parse().map_err(|_| {
         create_malformed_error(format!("{SENT_TIME_HEADER} is not a Unix time in milliseconds"))
     })?;
-    if (arrived_ms.saturating_sub(MAX_SENT_TIME_LAG_MS)..=arrived_ms + MAX_SENT_TIME_LEAD_MS)
-        .contains(&sent_ms)
-    {
+    // A slow body can take longer than an outcome is kept.
+    let now_ms = read_unix_time_ms();
+    if (now_ms.saturating_sub(MAX_SENT_TIME_LAG_MS)..=arrived_ms + MAX_SENT_TIME_LEAD_MS).contains(&sent_ms) {
         return Ok(());
     }
-    let message = format!("{SENT_TIME_HEADER} is {sent_ms}, but the request arrived at {arrived_ms}");
-    let data = Payload::from_value(&SentTimeRefusal { gateway_time_ms: read_unix_time_ms() }).ok();
+    let message =
+        format!("{SENT_TIME_HEADER} is {sent_ms}, but the request arrived from {arrived_ms} to {now_ms}");
+    let data = Payload::from_value(&SentTimeRefusal { gateway_time_ms: now_ms }).ok();
     Err(CallError { data, ..CallError::system(SystemCode::Unavailable, message) })
 }
 

@@ -114,3 +114,21 @@ fn request_with_a_distant_send_time_is_refused_with_the_gateways_time() {
         assert_eq!(send_request(CALL, sent_ms).0, 200, "{sent_ms}");
     }
 }
+
+#[test]
+fn request_whose_send_time_grows_old_during_its_body_is_refused() {
+    let gateway = TestGateway::start(|_| {});
+    let expiry_ms = read_unix_time_ms() + 1_000;
+    let header = format!("Connection: close\r\nCurlew-Sent-Ms: {}\r\n", expiry_ms - 240_000);
+    let streams = [CALL, ADMIN_REQUEST].map(|request| {
+        let stream = gateway.connect();
+        write_text(&stream, format_request(request, &header).strip_suffix('}').unwrap());
+        stream
+    });
+    wait_until(|| read_unix_time_ms() > expiry_ms);
+    for stream in streams {
+        write_text(&stream, "}");
+        assert_eq!(HttpResponse::read(stream).status, 503);
+    }
+    assert_only_a_new_call_runs(&gateway);
+}
