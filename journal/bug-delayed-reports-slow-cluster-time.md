@@ -28,3 +28,6 @@ Telling a jump from a drift by its size was rejected: jitter would let a drift t
 
 **Tests.** `a_peer_whose_clock_rate_is_fast_does_not_advance_cluster_time` fails without the cap. `an_estimate_that_started_from_a_delayed_report_recovers` covers the exemption, and
 `a_node_whose_clock_rate_is_fast_does_not_advance_cluster_time` is expected to fail.
+
+A model tester of the cap (XF3) found its cost: if both clocks of the leader stand still while a voter is down, tasks stay late by that long, as on a382b02.
+The cap stays, since late is better than early. `the_estimate_of_a_node_whose_clocks_stood_still_recovers` is expected to fail.

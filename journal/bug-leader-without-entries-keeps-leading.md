@@ -37,3 +37,14 @@ under 64 KiB/s to a majority, a large append can now cause an election that drop
 
 `consensus::leader_whose_entries_do_not_arrive_is_replaced_in_one_election`. Three more tests in `slow_environments.rs` check that the leader stays with 12 s syncs, with 4 MiB at 70 kB/s, and
 without a quorum of followers.
+
+## Still open: two nodes lead in turn (XF1, XF2)
+
+An independent model tester of this fix put the fault between a zone of two nodes and the other three. The two led in turn, every 5 s, and nothing committed.
+With uplinks of 10 Mbit/s and a record of 4.5 MB, the same happened without any fault, also on a382b02.
+
+One fix was tried: the leader's last heartbeat told the followers that had its entries to campaign later. It passed the consensus test, but was not kept or run on real processes.
+By reading, the driver's stall detector, which that test lacks, hands over to the follower with the longest log first, and each new term restarts the deadlines.
+The next attempt should add to it that no stall handover starts while a quorum's append deadlines run.
+
+`leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere` is expected to fail. The slow uplinks have no test.

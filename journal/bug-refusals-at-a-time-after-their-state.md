@@ -34,3 +34,8 @@ the *same* time. A new time would be later than the barrier, and need another. I
 **Not changed.** A query with a cursor, including its access function, still reads a version that may be old at the present time. It ends no membership.
 
 **Test.** `a_room_refusal_that_read_the_time_is_decided_after_a_barrier`
+
+## Still open: both fixes delay others (XF4, XF5)
+
+An independent model tester of these fixes found that listeners wait for the barrier of another's refusal in the same request: up to 232 ms against 21 ms.
+A denied caller's slow access function reserves its reads, and delayed their writers by up to 595 ms. Neither has a test, and no fix was tried. The fixes stay, because the old bugs were wrong answers.

@@ -97,6 +97,25 @@ fn leader_whose_entries_do_not_arrive_is_replaced_in_one_election() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: leadership stays in a zone")]
+fn leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere() {
+    for offset in 1..5 {
+        let (mut cluster, [leader, ..]) = start_cluster::<5>();
+        let (zone, index) = ([leader, (leader + offset) % 5], cluster.get_committed_index());
+        cluster.filter = Box::new(move |from, to, message| match message {
+            Some(GroupMessage::Append { entries, .. })
+                if zone.contains(&from) != zone.contains(&to) && !entries.is_empty() =>
+            {
+                Route::Drop
+            }
+            _ => Route::Deliver,
+        });
+        run_load(&mut cluster, 10, |_| {});
+        assert!(cluster.get_committed_index() > index, "known issue: leadership stays in a zone");
+    }
+}
+
+#[test]
 fn leader_whose_entries_do_not_arrive_stays_if_its_followers_are_no_quorum() {
     let (mut cluster, [leader, follower, _]) = start_cluster::<3>();
     cluster.kill(follower);

@@ -326,8 +326,8 @@ impl TaskSelector {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_delays_of_concurrent_slow_retries_do_not_add_up() {
+    /// Blocks 40 retries of 300 ms at the time 5 s, and returns how many more are selected at each of `times_ms`.
+    fn count_slow_retries(times_ms: [u64; 2]) -> [usize; 2] {
         let mut selector = TaskSelector::default();
         let create_task = |run_at_ms| SelectedTask {
             position: TaskPosition::before_time(run_at_ms),
@@ -338,8 +338,19 @@ mod tests {
             selector.block_task(&create_task(run_at_ms), 5_000, Duration::from_millis(300));
         }
         let declaration = selector.declarations.get_mut(&TaskId(1)).unwrap();
-        let mut count_retries = |time_ms| std::iter::from_fn(|| declaration.pop_retry(time_ms)).count();
-        assert_eq!([count_retries(7_999), count_retries(8_000)], [1, 39]);
+        times_ms.map(|time_ms| std::iter::from_fn(|| declaration.pop_retry(time_ms)).count())
+    }
+
+    #[test]
+    fn the_delays_of_concurrent_slow_retries_do_not_add_up() {
+        assert_eq!(count_slow_retries([7_999, 8_000]), [1, 39]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: blocked slow tasks keep a worker busy")]
+    fn blocked_slow_tasks_take_under_half_of_a_workers_time() {
+        let run_time_ms = 300 * count_slow_retries([7_999, 8_000]).iter().sum::<usize>();
+        assert!(run_time_ms < 3_000, "known issue: blocked slow tasks keep a worker busy");
     }
 
     #[test]

@@ -359,6 +359,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(
+        expected = "known issue: with one voter down, a node whose clocks stood still stays behind"
+    )]
+    fn the_estimate_of_a_node_whose_clocks_stood_still_recovers() {
+        let mut members = Members::default();
+        assert_eq!(compute_error_with_peer_ms(&mut members, 0, 0, [0, 0]), 0);
+        assert!(
+            compute_error_with_peer_ms(&mut members, 6_000, 0, [10_000, 10_000]) == 10_000,
+            "known issue: with one voter down, a node whose clocks stood still stays behind"
+        );
+    }
+
+    #[test]
     fn rounding_errors_of_a_peer_do_not_move_cluster_time_towards_its_fast_clock() {
         let (mut members, mut error_ms) = (Members::default(), 0);
         assert_eq!(compute_error_with_peer_ms(&mut members, 0, 0, [3_600_000, 0]), 0);
