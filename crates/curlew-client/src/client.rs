@@ -14,10 +14,6 @@ use crate::sans_io::{
     ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions, SubscriptionItem,
 };
 
-/// The yields in a row without a read, after which a subscription's reader counts as busy with something else.
-/// The scheduler can run the client's task twice between two turns of the reader.
-const MAX_YIELDS_WITHOUT_READ: u32 = 3;
-
 /// The settings of a [`Client`].
 #[derive(Clone)]
 pub struct ClientOptions {
@@ -225,17 +221,6 @@ struct SubscriptionSender {
     rooms: Vec<RoomAddress>,
 }
 
-/// Yields while `items` is at least half full and its reader makes progress. One poll of the client's task can queue
-/// thousands of events, while tokio's budget limits the reader to 128 in one of its own.
-async fn yield_to_reader(items: &mpsc::Sender<SubscriptionItem>) {
-    let mut idle_yield_count = 0;
-    while idle_yield_count < MAX_YIELDS_WITHOUT_READ && items.capacity() <= items.max_capacity() / 2 {
-        let old_capacity = items.capacity();
-        tokio::task::yield_now().await;
-        idle_yield_count = if items.capacity() > old_capacity { 0 } else { idle_yield_count + 1 };
-    }
-}
-
 /// A failed send to a handle means that the application dropped it, so those errors are ignored.
 struct ClientTask {
     driver: Driver,
@@ -266,18 +251,7 @@ impl ClientTask {
                     self.subscriptions.remove(&id);
                     self.driver.core_mut().leave(id);
                 }
-                notification = self.driver.next_notification() => {
-                    let ended_id = match &notification {
-                        Notification::Item { id, item: SubscriptionItem::Event(event) } => {
-                            event.is_record_end.then_some(*id)
-                        }
-                        _ => None,
-                    };
-                    self.handle_notification(notification);
-                    if let Some(sender) = ended_id.and_then(|id| self.subscriptions.get(&id)) {
-                        yield_to_reader(&sender.items).await;
-                    }
-                }
+                notification = self.driver.next_notification() => self.handle_notification(notification),
             }
         }
     }
