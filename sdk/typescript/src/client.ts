@@ -290,10 +290,9 @@ export class CurlewClient {
     }
   }
 
-  private restoreMutations(
-    mutations: SavedMutation[],
-    { store, onRestoredMutation }: PersistenceOptions,
-  ): void {
+  private restoreMutations(mutations: SavedMutation[], options: PersistenceOptions): void {
+    const { store } = options;
+    const onRestoredMutation = options.onRestoredMutation?.bind(options);
     for (const mutation of mutations) {
       const { timeoutMs, body } = mutation;
       const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
@@ -393,7 +392,7 @@ export class CurlewClient {
       if (request.body.kind === "mutation" && !isRestored(request))
         this.requests.abandonRequest(request, createSystemError("invalid_token", message));
     }
-    return provider();
+    return provider.call(this.options);
   }
 
   /** Closes the client and returns `false` if its requests belong to another subject than `subject`. */

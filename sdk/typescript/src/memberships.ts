@@ -1,5 +1,6 @@
 // Which persistent subscription was in which room at the saved cursor.
 
+import { overrideOptions } from "./options.ts";
 import type { PersistentSubscription } from "./persistence.ts";
 import type { JoinOptions } from "./rooms.ts";
 import type { SavedState } from "./stored-value.ts";
@@ -58,8 +59,7 @@ export class Memberships {
       };
       const isResumed = [...names].every(([room, name]) => isSaved(room, name));
       if (isResumed) addMemberships();
-      const listener: JoinOptions<unknown> = {
-        ...subscription,
+      const listener = overrideOptions<JoinOptions<unknown>>(subscription, {
         timeoutMs: Infinity,
         onJoined: (...values) => {
           addMemberships();
@@ -69,7 +69,7 @@ export class Memberships {
           this.rooms.delete(names.get(removal.room) as string);
           return subscription.onRemoved?.(removal);
         },
-      };
+      });
       return { rooms, listener, isResumed };
     });
   }

@@ -15,6 +15,7 @@ import {
 } from "react";
 import type { CallOptions, ConnectionState, CurlewClient } from "./client.ts";
 import { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
+import { overrideOptions } from "./options.ts";
 import { encodeComparisonKey } from "./stored-value.ts";
 import type { AnyEvents, MutationCall, QueryCall } from "./typed.ts";
 
@@ -56,15 +57,28 @@ export function useLiveList<Row, Events = AnyEvents>(
 ): LiveListSnapshot<Row> & { reload(): void } {
   const client = useClient();
   const latest = useLatest(options);
+  const { rooms, query, table, limit, primaryKey, orderBy, order } = options;
+  const optionsKey = encodeComparisonKey([
+    rooms,
+    query.name,
+    query.args,
+    table,
+    limit,
+    primaryKey,
+    orderBy,
+    order,
+  ]);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded options stand for `options`.
   const list = useMemo(
     () =>
-      new LiveList<Row, Events>(client, {
-        ...options,
-        onChange: (change, event) => latest.current.onChange?.(change, event),
-        onGap: (gap) => latest.current.onGap?.(gap),
-      }),
-    [client, encodeComparisonKey(options), ...dependencies],
+      new LiveList<Row, Events>(
+        client,
+        overrideOptions(options, {
+          onChange: (change, event) => latest.current.onChange?.(change, event),
+          onGap: (gap) => latest.current.onGap?.(gap),
+        }),
+      ),
+    [client, optionsKey, ...dependencies],
   );
   const snapshot = useSyncExternalStore(list.subscribe, list.getSnapshot, list.getSnapshot);
   return useMemo(() => ({ ...snapshot, reload: list.reload }), [snapshot, list]);
@@ -80,7 +94,10 @@ export function useQuery<Result>(call: QueryCall<Result>): QueryState<Result> & 
   const client = useClient();
   const [reloadCount, setReloadCount] = useState(0);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded call stands for `call`.
-  const request = useMemo(() => ({ client, call }), [client, encodeComparisonKey(call), reloadCount]);
+  const request = useMemo(
+    () => ({ client, call }),
+    [client, encodeComparisonKey([call.name, call.args]), reloadCount],
+  );
   const [answer, setAnswer] = useState<{ request: object; state: QueryState<Result> }>();
   useEffect(() => {
     let isCurrent = true;
