@@ -11,3 +11,5 @@
 **Cost.** One proxy read and one `bind` for each call of such a listener.
 
 **Test.** `sdk/typescript/test/unit/class-instances.test.ts`.
+
+**Server SDK.** Declarations spread their options too. `readOptions` now copies inherited members and binds functions. The test is `table_options_may_be_a_class_instance`.

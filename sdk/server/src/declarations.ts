@@ -1,7 +1,7 @@
 // The declarations that an application exports: tables, rooms, queries, mutations and tasks.
 
 import type { MutationContext, QueryContext, TaskContext } from "./context.js";
-import { checkObject, checkOptional, checkOptions, checkStrings } from "./options.js";
+import { checkObject, checkOptional, checkOptions, checkStrings, readOptions } from "./options.js";
 import type { Publish } from "./publish.js";
 import type { Fields, Infer, InferFields, InferInput, InferInputFields, Type } from "./types.js";
 import { checkFields, checkType } from "./types.js";
@@ -149,7 +149,7 @@ export function table<
   options: { primaryKey: P; indexes?: I; publish?: Publish<InferFields<NoInfer<F>>>; renamedFrom?: string },
 ): Table<F, P, I> {
   checkFields("the fields of a table", fields);
-  checkOptions("a table", options, ["primaryKey", "indexes", "publish", "renamedFrom"]);
+  const members = readOptions("a table", options, ["primaryKey", "indexes", "publish", "renamedFrom"]);
   checkOptional("the publish of a table", options.publish, "function");
   const { primaryKey, indexes = {} } = options;
   checkFieldNames("primaryKey", typeof primaryKey === "string" ? [primaryKey] : primaryKey, fields);
@@ -158,7 +158,7 @@ export function table<
     checkOptions(`index ${name}`, index, ["fields", "unique"]);
     checkFieldNames(`the fields of index ${name}`, index.fields, fields);
   }
-  return registerDeclaration({ ...options, kind: "table", fields, indexes });
+  return registerDeclaration({ ...members, kind: "table", fields, indexes });
 }
 
 /** Declares a room. Its address is `NAME:KEY`, or `NAME` with `key: null`. */
@@ -168,12 +168,12 @@ export function room<E extends Fields = Empty, K extends Type | null | undefined
   events?: E;
   access?: Access<KeyValue<NoInfer<K>, string>>;
 }): Room<E, K> {
-  checkOptions("a room", options, ["name", "key", "events", "access"]);
+  const members = readOptions("a room", options, ["name", "key", "events", "access"]);
   const { events = {}, key } = options;
   checkFields("the events of a room", events);
   if (key !== undefined && key !== null) checkType("the key of a room", key);
   checkAccess("a room", options.access);
-  return registerDeclaration({ ...options, kind: "room", events });
+  return registerDeclaration({ ...members, kind: "room", events });
 }
 
 /** Every rule but `"public"` requires a token, and so a subject. */
@@ -207,11 +207,11 @@ function declareProcedure<D>(
   options: { args?: unknown; returns?: unknown; access?: unknown; handler: unknown },
 ): D {
   const description = `a ${kind}`;
-  checkOptions(description, options, ["args", "returns", "access", "handler"]);
+  const members = readOptions(description, options, ["args", "returns", "access", "handler"]);
   checkHandler(description, options);
   if (options.returns !== undefined) checkType(`the returns of ${description}`, options.returns);
   checkAccess(description, options.access);
-  return registerDeclaration({ ...options, kind, args: options.args ?? {} });
+  return registerDeclaration({ ...members, kind, args: options.args ?? {} });
 }
 
 /** Declares a procedure that only reads. It runs on any node. */
@@ -231,7 +231,14 @@ export function task<A extends Fields = Empty>(options: {
   renamedFrom?: string;
   handler: (ctx: TaskContext, args: InferFields<NoInfer<A>>) => void;
 }): Task<A> {
-  checkOptions("a task", options, ["args", "retry", "cron", "timeZone", "renamedFrom", "handler"]);
+  const members = readOptions("a task", options, [
+    "args",
+    "retry",
+    "cron",
+    "timeZone",
+    "renamedFrom",
+    "handler",
+  ]);
   checkOptional("the cron of a task", options.cron, "string");
   checkOptional("the timeZone of a task", options.timeZone, "string");
   if (options.timeZone !== undefined && options.cron === undefined) {
@@ -239,5 +246,5 @@ export function task<A extends Fields = Empty>(options: {
   }
   checkHandler("a task", options);
   if (options.retry !== undefined) checkOptions("retry", options.retry, ["maxAttempts", "backoffMs"]);
-  return registerDeclaration({ ...options, kind: "task", args: options.args ?? {} });
+  return registerDeclaration({ ...members, kind: "task", args: options.args ?? {} });
 }

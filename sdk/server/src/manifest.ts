@@ -85,7 +85,11 @@ function describeTable(
     name,
     fields: describeFields(fields),
     primaryKey: typeof primaryKey === "string" ? { field: primaryKey } : { tuple: primaryKey },
-    indexes: Object.entries(indexes).map(([name, index]) => ({ name, ...index })),
+    indexes: Object.entries(indexes).map(([name, index]) => ({
+      name,
+      fields: index.fields,
+      unique: index.unique,
+    })),
     references: describeReferences(name, fields, names),
     isPublished: publish !== undefined,
     renamedFrom,
@@ -118,7 +122,13 @@ function describeTask(
   { args, retry, cron: expression, timeZone = "UTC", renamedFrom }: Task,
 ): object {
   const cron = expression === undefined ? undefined : { expression, timeZone };
-  return { name, args: { object: describeFields(args) }, retry, cron, renamedFrom };
+  return {
+    name,
+    args: { object: describeFields(args) },
+    retry: retry && { maxAttempts: retry.maxAttempts, backoffMs: retry.backoffMs },
+    cron,
+    renamedFrom,
+  };
 }
 
 /** Returns the manifest of the declarations in `names`. */

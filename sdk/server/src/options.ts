@@ -17,6 +17,22 @@ export function checkOptions(description: string, options: unknown, allowedKeys:
   }
 }
 
+/**
+ * Checks `options` as `checkOptions` does, and returns its members as a plain object. Those of a class instance
+ * include its inherited methods and getters, and its functions are bound to it.
+ */
+export function readOptions(description: string, options: object, allowedKeys: readonly string[]): object {
+  checkOptions(description, options, allowedKeys);
+  if (Object.getPrototypeOf(options) === Object.prototype) return options;
+  const entries = allowedKeys
+    .filter((key) => key in options)
+    .map((key) => {
+      const value: unknown = Reflect.get(options, key);
+      return [key, typeof value === "function" ? value.bind(options) : value];
+    });
+  return Object.fromEntries(entries);
+}
+
 /** Throws unless `value` is an array of strings. */
 export function checkStrings(description: string, value: unknown): asserts value is readonly string[] {
   if (!Array.isArray(value) || !Array.from(value).every((item) => typeof item === "string")) {

@@ -371,3 +371,12 @@ fn a_daily_local_time_task_runs_once_on_both_transition_days() {
         "distinct days, and runs on the transition days",
     );
 }
+
+#[test]
+fn table_options_may_be_a_class_instance() {
+    check_cases(
+        "class Options { #key = 'id'; get primaryKey() { return this.#key; } }
+         export const entries = table({ id: t.int() }, new Options());",
+        &[("ctx.db.insert(entries, { id: 1 }).id", "1")],
+    );
+}
