@@ -303,6 +303,33 @@ fn forced_recoveries_amid_faults_end_in_one_history() {
     check_seeds(Severity::ForcedRecoveries, &["state discarded", "state replaced"]);
 }
 
+/// Runs `seed` with forced recoveries, and panics with `known issue: {description}` only if the run panics with a
+/// message that contains `expected_message`.
+fn reproduce_known_issue(seed: u64, expected_message: &str, description: &str) {
+    let Err(payload) = catch_unwind(|| run_seed(seed, Severity::ForcedRecoveries)) else { return };
+    let is_expected =
+        payload.downcast_ref::<String>().is_some_and(|message| message.contains(expected_message));
+    assert!(is_expected, "seed {seed} panicked without {expected_message:?}");
+    panic!("known issue: {description}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: identity.history names the losing history")]
+fn identity_names_the_winning_history_after_rival_recoveries() {
+    // The harness identifies a history by `identity.history`, so it sees no convergence and calls `recover`.
+    reproduce_known_issue(8668, "Err(RecoveryNotNeeded)", "identity.history names the losing history");
+}
+
+#[test]
+#[should_panic(expected = "known issue: check_rivalry ignores an uncommitted resumption record")]
+fn rivalry_check_accepts_an_uncommitted_resumption_record() {
+    reproduce_known_issue(
+        5546,
+        "are rivals, although",
+        "check_rivalry ignores an uncommitted resumption record",
+    );
+}
+
 #[test]
 fn seed_replays_exactly() {
     let [first, second] = [7, 7].map(|seed| run_seed(seed, Severity::Minority));
