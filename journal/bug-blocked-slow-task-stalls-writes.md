@@ -25,5 +25,7 @@ and each then added ten times its run time to the declaration's delay: 40 tasks 
 The sum is now capped at one second, or at ten times the last run if that is longer. **Cost.** Many blocked slow tasks take a larger share of the workers than a tenth.
 **Test.** `the_delays_of_concurrent_slow_retries_do_not_add_up`, which fails without the cap.
 
-A model tester of the cap (XF6) measured that cost with two workers: 0.86 cores against 0.04, and a median of 125 ms against 24 ms for other slow calls. Selecting one retry at a time would avoid both faults.
+A model tester of the cap (XF6) measured that cost with two workers: 0.86 cores against 0.04, and a median of 125 ms against 24 ms for other slow calls.
+Selecting one retry at a time was considered, and not built. It keeps the workers free, but a task that would now fit then waits for all that still do not: two minutes again, where the cap gives 12 s.
+Only a run tells whether a task fits, so the choice is between late tasks and busy workers. The fair queue bounds the second.
 `blocked_slow_tasks_take_under_half_of_a_workers_time` is expected to fail.

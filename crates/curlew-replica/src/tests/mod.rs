@@ -161,6 +161,14 @@ const APPLICATION: &str = r#"
       },
       handler() {},
     });
+    export const denyAfterLease = mutation({
+      access(ctx) {
+        console.log("slow");
+        for (let step = 0; step < 100_000; step++);
+        return hasLease(ctx) && ctx.auth.subject === "owner";
+      },
+      handler() {},
+    });
     export const denySlowly = mutation({
       access() {
         console.log("slow");

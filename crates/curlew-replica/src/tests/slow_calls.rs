@@ -749,6 +749,26 @@ fn a_slow_denial_that_read_the_time_runs_again_only_if_its_rows_have_changed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a slow denial reserves its reads")]
+fn a_slow_denial_that_keeps_conflicting_delays_no_writer() {
+    let mut leader = Leader::start();
+    let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
+    leader.send_call(Mutation { auth, ..create_json_call("denyAfterLease", 1, 1, "{}") });
+    for number in [10, 11] {
+        leader.send_call(create_add(number, 1));
+        leader.run_job();
+        while leader.jobs.is_empty() && leader.now < Duration::from_secs(2) {
+            leader.advance_time(Duration::from_millis(1));
+        }
+    }
+    leader.send_call(create_add(12, 1));
+    let has_committed_at_once = leader.list_outcomes().contains(&(12, "3"));
+    leader.run_jobs_until(Duration::from_secs(4));
+    assert_eq!((leader.list_outcomes().len(), leader.refusals.len()), (3, 1));
+    assert!(has_committed_at_once, "known issue: a slow denial reserves its reads");
+}
+
+#[test]
 fn one_callers_slow_calls_do_not_send_another_callers_call_to_a_worker() {
     let mut leader = Leader::start();
     let create_line_call = |subject: &str, number, line: &str| Mutation {
