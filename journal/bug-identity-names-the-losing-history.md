@@ -1,17 +1,18 @@
-# A node's identity names the losing history (open)
+# Two histories admit one Raft id
 
 **Found by** seed 8668 of `forced_recoveries_amid_faults_end_in_one_history`. Not shown on real processes.
 
-**Symptom.** After two rival recoveries, all members are ready at one index, but the leader's `identity.history` names the losing history while its data is the winner's.
+**Symptom.** After two rival recoveries, all members were ready at one index, but the leader's `identity.history` named the losing history while its data was the winner's.
 
-**Probable cause, from reading the code; not traced.** `join` draws a new `next_id` only when the cluster id changes, so two histories of one cluster can admit the same id.
-`adopt_next_id` stores the history whose admission the node sees. The other history's leader addresses the same id, and can then replicate its log to the node.
+**Cause.** `join` drew a new `next_id` only when the cluster id changed, and a founder never did. So two histories of one cluster could contain the same id. A leader addresses
+a node by its id alone, and could replicate its log to a node that had joined the other history.
 
-**Restart, from reading the code; not run.** `is_same_history` uses `identity.history` only if the loaded log has no configuration at or before the checkpoint. Then, unless the checkpoint's
-`recovery_count` is lower than the identity's, the node treats its intact log as damaged, keeps only the checkpoint, and needs a new id. Entries after the checkpoint then depend on the other nodes.
-Also, `is_log_compatible` would accept the winner's log as part of the losing history, if the node joined that one.
+The simulated cluster now checks that no id is in the applied configurations of two histories. Before the fix that check failed in seed 8668, and in 15 of 354 other seeds.
 
-**Proposed fix, not tried.** Remember the whole `History` in place of `asked_cluster_id`, and draw a new `next_id` when it changes. No stored format changes. It does not repair an identity that is already stored.
-The extra draw changes the random schedule, so a pass of seed 8668 would not prove the fix. It needs a directed test in which two histories admit one node.
+**Fix.** `reserve_next_id` draws a new id whenever the node joins or founds another history than the one that it last asked. It does not repair an identity that is already stored.
 
-**Test.** `identity_names_the_winning_history_after_rival_recoveries` is expected to fail. It matches the harness's symptom, and does not inspect the identity.
+**What failed.** Changing only `join`. A node that had asked one history still founded the next under the same id.
+
+**Cost.** A node that turns between two histories is admitted again each time. No format changed.
+
+**Test.** `node_does_not_reuse_an_id_that_another_history_has_admitted` in `consensus` fails without either part. It replaces the test of seed 8668, whose schedule any change can shift.

@@ -16,7 +16,7 @@ The first was shown on real processes, with and without the fix. The others ran 
 - Waiting without a limit for a report that dates the command. A restart during that wait loses the protection. `node_protects_its_writes_when_no_report_dates_the_command` guards that.
 - Letting a follower take everything that it finds committed after an outage as old. If its leader then died before a report, an acknowledged write would be unprotected.
 
-**Cost.** Consensus messages have a new version. A node that stops within the 2 s has stored nothing, as if the sides had not met.
+**Cost.** Consensus messages have a new version. A node that stops within the 2 s has stored nothing, as if the sides had not met. That lost writes, and [is fixed](bug-deferred-protection-lost-in-restart.md).
 A majority that is paused with a write in flight is still a rival, since it may acknowledge that write after the command.
 
 **Seeds 3020 and 4380.** The test's operator was wrong. It emptied the rivals of each node in turn. A node that had only heard of an emptied history names the kept side as its rival, and rightly keeps its
@@ -28,4 +28,4 @@ Of seeds 0 to 9,999 of `forced_recoveries_amid_faults_end_in_one_history`, two s
 - 8668: all members are ready at one index of one epoch, but after two rival recoveries the leader's identity names the history that lost. It applied no entry of that one.
   Probably both had admitted the same id. Its restart was not tried.
 
-Both pass without these fixes, which change when a recovery starts.
+Both pass without these fixes, which change when a recovery starts. Later work traced [5546](bug-recovery-awaits-unseen-rival.md) and [8668](bug-identity-names-the-losing-history.md).

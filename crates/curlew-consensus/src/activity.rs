@@ -6,7 +6,7 @@
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::consensus::Consensus;
-use crate::membership::{History, Membership};
+use crate::membership::{Fork, History, Membership};
 use crate::message::Report;
 
 /// A longer time without a majority is an outage.
@@ -89,8 +89,15 @@ pub(crate) struct Activity {
     majority_commit_index: u64,
     /// Writes up to this index had committed before the last outage.
     outage_commit_index: u64,
-    /// When a report first called for a protection of this node's history.
-    first_report_at: HistoryTime,
+    pub deferred_protection: Option<DeferredProtection>,
+}
+
+/// A protection that waits for a precise report. A restart loses the times that could confirm it, so `write` is stored
+/// as the protected write until this node follows another history.
+#[derive(Clone, Copy)]
+pub(crate) struct DeferredProtection {
+    pub write: Fork,
+    deadline_us: i64,
 }
 
 impl Report {
@@ -151,28 +158,49 @@ impl Consensus {
         let active_at_us = self.activity.active_at.get_time_us(history);
         // The age is that of the last recovery, which may be a later one.
         let is_parent = other.forks.last().is_some_and(|fork| fork.history == history);
-        let Some(command_at_us) = report.convert_age(report.history_age_us).filter(|_| is_parent) else {
+        // `founded_at` is known once this node follows the recovery. A less precise report must not undo that.
+        let founded_at_us = self.activity.founded_at.get_time_us(other.history);
+        let reported_at_us = report.convert_age(report.history_age_us);
+        let Some(command_at_us) = reported_at_us.max(founded_at_us).filter(|_| is_parent) else {
             return active_at_us.is_some();
         };
+        let max_error_us = if founded_at_us.is_some() { 0 } else { self.get_round_trip_us(report) };
+        let max_command_at_us = command_at_us.saturating_add_unsigned(max_error_us);
         // A majority that has returned since may have committed a pending call, and an unused recovery loses nothing.
         let counts_later_period = report.is_recovery_unused && active_at_us.is_some();
         active_at_us >= Some(command_at_us)
             || self.activity.majority_periods.get_bounds_us(history).iter().any(|&(start_us, end_us)| {
-                end_us >= command_at_us && (start_us <= command_at_us || counts_later_period)
+                end_us >= command_at_us && (start_us <= max_command_at_us || counts_later_period)
             })
     }
 
-    /// Returns whether a protection, which is final, waits for a more precise report than `report`.
+    fn get_round_trip_us(&self, report: &Report) -> u64 {
+        self.get_now_us().saturating_sub(report.probe_sent_at_us)
+    }
+
+    /// Returns whether the protection of `write`, which is final, waits for a more precise report than `report`.
     /// A paused peer answers late, and a restarted one may yet learn the command's time from its own peers.
-    pub(crate) fn defer_protection(&mut self, report: &Report) -> bool {
-        let (history, now_us) = (self.membership.history, self.get_now_us() as i64);
-        let is_imprecise = self.get_now_us().saturating_sub(report.probe_sent_at_us)
-            > MAX_PRECISE_ROUND_TRIP_US
+    pub(crate) fn defer_protection(&mut self, write: Fork, report: &Report) -> bool {
+        let now_us = self.get_now_us() as i64;
+        let is_imprecise = self.get_round_trip_us(report) > MAX_PRECISE_ROUND_TRIP_US
             || (report.history_age_us.is_none() && !report.condition.acknowledges());
-        let is_active = self.activity.active_at.get_time_us(history) >= Some(now_us - MAX_MAJORITY_GAP_US);
-        let first_report_at_us = self.activity.first_report_at.get_time_us(history).unwrap_or(now_us);
-        self.activity.first_report_at.advance_time(history, Some(first_report_at_us));
-        is_imprecise && !is_active && now_us < first_report_at_us + MAX_PROTECTION_DELAY_US
+        let is_active =
+            self.activity.active_at.get_time_us(write.history) >= Some(now_us - MAX_MAJORITY_GAP_US);
+        let previous = self.activity.deferred_protection;
+        let deadline_us = previous.map_or(now_us + MAX_PROTECTION_DELAY_US, |previous| previous.deadline_us);
+        let is_deferred = is_imprecise && !is_active && now_us < deadline_us;
+        if is_deferred && !self.catch_up.is_installing {
+            self.activity.deferred_protection = Some(DeferredProtection { write, deadline_us });
+            self.writes.is_state_changed |= previous.is_none_or(|previous| previous.write != write);
+        }
+        is_deferred
+    }
+
+    /// Cancels a deferred protection if `followed_history` is not the history of its write.
+    pub(crate) fn cancel_deferred_protection(&mut self, followed_history: History) {
+        let cancelled =
+            self.activity.deferred_protection.take_if(|deferred| deferred.write.history != followed_history);
+        self.writes.is_state_changed |= cancelled.is_some();
     }
 
     /// Returns whether this node's log is of the newest history, and holds no write since a recovery started that.

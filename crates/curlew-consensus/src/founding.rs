@@ -198,12 +198,17 @@ impl Consensus {
     }
 
     /// Makes `membership` the founding entry at `position`, with this node's next id as the sole voter.
-    pub(crate) fn assign_founder(&self, membership: &mut Membership, position: LogPosition, views: &Views) {
+    pub(crate) fn assign_founder(
+        &mut self,
+        membership: &mut Membership,
+        position: LogPosition,
+        views: &Views,
+    ) {
         membership.position = position;
         for (name, member) in &mut membership.members {
             *member = Member::new(std::mem::take(&mut member.address), position.index);
             if *name == self.config.name {
-                member.voter_id = Some(self.rejoin.next_id);
+                member.voter_id = Some(self.reserve_next_id(membership.history));
             } else {
                 member.is_awaited = views.contains_key(name);
             }
@@ -212,7 +217,7 @@ impl Consensus {
 
     fn found_history(&mut self, mut membership: Membership, views: &Views) {
         let term = views.values().map(|view| view.report.term).max().unwrap_or(0) + 1;
-        let (id, index) = (self.rejoin.next_id, self.get_log().get_last_index() + 1);
+        let index = self.get_log().get_last_index() + 1;
         self.assign_founder(&mut membership, LogPosition { term, index }, views);
         self.founding = Founding::default();
         self.activity.founded_at.advance_time(membership.history, Some(self.get_now_us() as i64));
@@ -220,7 +225,11 @@ impl Consensus {
         self.writes.mark_unwritten(index);
         let membership = Arc::new(membership);
         self.newest_membership = Arc::default();
-        self.rebuild_raft_on_log(id, build_hard_state(term, 0, index), Arc::clone(&membership));
+        self.rebuild_raft_on_log(
+            self.rejoin.next_id,
+            build_hard_state(term, 0, index),
+            Arc::clone(&membership),
+        );
         self.adopt_next_id(&membership);
     }
 }

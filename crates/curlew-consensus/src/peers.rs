@@ -154,7 +154,7 @@ impl Consensus {
         sent_at_us.map(|time_us| Duration::from_micros(time_us).min(self.now))
     }
 
-    fn send_probe(&mut self, to: &NodeName) {
+    pub(crate) fn send_probe(&mut self, to: &NodeName) {
         let address = self.config.peers[&self.config.name].clone();
         let membership_key = self.newest_membership.get_key();
         self.send(to, Body::Probe(Probe { sent_at_us: self.get_now_us(), address, membership_key }));
@@ -339,6 +339,7 @@ impl Consensus {
     pub(crate) fn set_newest_membership(&mut self, membership: &Arc<Membership>) {
         self.newest_membership = Arc::clone(membership);
         self.membership_learned_at = self.now;
+        self.cancel_deferred_protection(membership.history);
         self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
         for (id, _) in membership.get_ids() {
             self.peers.sync_records.entry(id).or_default();

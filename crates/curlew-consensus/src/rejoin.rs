@@ -43,8 +43,8 @@ pub(crate) struct Identity {
 pub(crate) struct Rejoin {
     /// The id under which this boot will join next. It is stored only once a leader has admitted it.
     pub next_id: RaftId,
-    /// The cluster that was last asked to admit `next_id`.
-    asked_cluster_id: Option<u64>,
+    /// The history that may already contain `next_id`.
+    next_id_history: Option<History>,
     /// Why the stored id cannot be used, for operators.
     pub distrust_reason: String,
     /// The device failed to read files that the stored id needs. They are unchanged, and a restart may load them.
@@ -78,7 +78,7 @@ impl Rejoin {
     pub fn new(rng: &mut ChaCha8Rng) -> Self {
         Self {
             next_id: draw_raft_id(rng),
-            asked_cluster_id: None,
+            next_id_history: None,
             distrust_reason: String::new(),
             has_read_error: false,
             is_restore_interrupted: false,
@@ -300,6 +300,7 @@ impl Consensus {
             return;
         }
         if !self.is_log_compatible(newest) {
+            self.catch_up.has_failed_replacement &= replacement.is_some();
             self.catch_up.replacement = replacement.or_else(|| {
                 tracing::warn!(
                     "this node's data is not a prefix of the cluster's history, and will be replaced"
@@ -311,17 +312,8 @@ impl Consensus {
                 && let Some(leader) = self.find_reported_leader()
             {
                 self.rejoin.next_join_at = self.now + JOIN_RETRY_INTERVAL;
-                // A leader addresses a node by its id alone, so no two clusters may admit the same one.
-                let cluster_id = newest.history.cluster_id;
-                if self
-                    .rejoin
-                    .asked_cluster_id
-                    .replace(cluster_id)
-                    .is_some_and(|asked_id| asked_id != cluster_id)
-                {
-                    self.rejoin.next_id = draw_raft_id(&mut self.rng);
-                }
-                let (id, history, join_index) = (self.rejoin.next_id, newest.history, member.join_index);
+                let (history, join_index) = (newest.history, member.join_index);
+                let id = self.reserve_next_id(history);
                 self.send(&leader, Body::Join { id, history, join_index });
             }
         } else if self.applier.has_damaged_checkpoint {
@@ -358,6 +350,15 @@ impl Consensus {
         self.outputs.push_back(Output::DiscardAppliedState);
     }
 
+    /// Returns the id under which to join or found `history`. A leader addresses a node by its id alone, so no two
+    /// histories may contain the same one.
+    pub(crate) fn reserve_next_id(&mut self, history: History) -> RaftId {
+        if self.rejoin.next_id_history.replace(history).is_some_and(|previous| previous != history) {
+            self.rejoin.next_id = draw_raft_id(&mut self.rng);
+        }
+        self.rejoin.next_id
+    }
+
     /// Stores `next_id`, which `membership` contains and `raft` already uses, as this node's id.
     pub(crate) fn adopt_next_id(&mut self, membership: &Membership) {
         let id = std::mem::replace(&mut self.rejoin.next_id, draw_raft_id(&mut self.rng));
@@ -369,6 +370,7 @@ impl Consensus {
         (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
         self.rejoin.superseded_condition = None;
         self.rejoin.protected_write.take_if(|write| !membership.keeps_write(Some(*write)));
+        self.cancel_deferred_protection(membership.history);
         let member = &membership.members[&self.config.name];
         if member.is_awaited || member.voter_id == Some(id) {
             self.rejoin.first_leader_term = Some(0);

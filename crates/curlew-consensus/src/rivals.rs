@@ -20,6 +20,10 @@ use crate::membership::{Fork, History, LogPosition, Membership};
 use crate::message::Report;
 use crate::peers::View;
 
+fn get_write_rank(write: &Fork) -> impl Ord + use<> {
+    (write.history.recovery_count, write.last)
+}
+
 impl Membership {
     /// Returns whether an operator recovered this history from that of `other`, and not from before `other`.
     fn supersedes(&self, other: &Self) -> bool {
@@ -77,15 +81,17 @@ impl Consensus {
     ///
     /// Returns false if `report` cannot decide that. The node must then not adopt `other` before a later report.
     pub(crate) fn protect_writes_from(&mut self, other: &Membership, report: &Report) -> bool {
+        // A write may have committed since the last tick.
+        self.track_activity();
         let own = &self.membership;
         // A recovery awaits the nodes that answered it, and starts at once if all do, while their proofs still last.
         if other.supersedes(own) && !self.is_awaited_by(other) && self.may_have_outlived(other, report) {
-            let last_write = self.find_last_write();
-            if !other.extends(own.history, last_write) {
-                if self.defer_protection(report) {
+            let write = Fork { history: own.history, last: self.find_last_write() };
+            if !other.keeps_write(Some(write)) {
+                if self.defer_protection(write, report) {
                     return false;
                 }
-                self.protect_write(Fork { history: self.membership.history, last: last_write });
+                self.protect_write(write);
             }
         }
         true
@@ -93,8 +99,9 @@ impl Consensus {
 
     /// Stores `write` unless a later one is protected, and turns back from a recovery that lacks it.
     pub(crate) fn protect_write(&mut self, write: Fork) {
-        let get_rank = |write: Fork| (write.history.recovery_count, write.last);
-        if self.catch_up.is_installing || self.rejoin.protected_write.map(get_rank) >= Some(get_rank(write)) {
+        if self.catch_up.is_installing
+            || self.rejoin.protected_write.as_ref().map(get_write_rank) >= Some(get_write_rank(&write))
+        {
             return;
         }
         self.rejoin.protected_write = Some(write);
@@ -102,6 +109,12 @@ impl Consensus {
         if self.newest_membership.supersedes(&self.membership) && !self.may_join(&self.newest_membership) {
             self.set_newest_membership(&Arc::clone(&self.membership));
         }
+    }
+
+    /// Returns the write that is protected after a restart.
+    pub(crate) fn get_stored_protection(&self) -> Option<Fork> {
+        let deferred_write = self.activity.deferred_protection.map(|deferred| deferred.write);
+        deferred_write.into_iter().chain(self.rejoin.protected_write).max_by_key(get_write_rank)
     }
 
     /// Returns whether this leader must repeat the configuration, so that nodes without data see the rivalry too.

@@ -307,6 +307,7 @@ impl Consensus {
             return;
         };
         let id = self.writes.get_next_id();
+        let protected_write = self.get_stored_protection();
         let is_vote_changed = !self.is_vote_written();
         let (writes, log) = (&mut self.writes, self.raft.store());
         if is_vote_changed {
@@ -336,7 +337,7 @@ impl Consensus {
                 identity,
                 is_distrusted: self.condition == Condition::Damaged,
                 is_forked: self.rejoin.is_forked,
-                protected_write: self.rejoin.protected_write,
+                protected_write,
                 term: self.raft.term,
                 vote: self.raft.vote,
                 commit_index: self.raft.raft_log.committed,

@@ -1,6 +1,6 @@
 //! Which side continues when nodes restart, or lose their majority, between a recovery and the meeting of the sides.
 
-use super::cluster::{Cluster, milliseconds, seconds};
+use super::cluster::{Cluster, get_name, milliseconds, seconds};
 use super::disk_faults::{get_reason, move_to_new_disk, start_cluster};
 use super::histories::{
     check_both_sides_keep_data, meet_recovery_without_leader, recover_beside_running_majority, recover_on,
@@ -334,4 +334,101 @@ fn node_protects_its_writes_when_no_report_dates_the_command() {
     cluster.heal();
     cluster.run_for(seconds(3));
     assert!(cluster.get_process(survivor).consensus.rejoin.protected_write.is_some());
+}
+
+/// Pauses `founder` for 10 s. It then answers the probes that `prober` sent in the first second of
+/// that pause. Later probes are lost until the network is healed.
+fn deliver_late_reports(cluster: &mut Cluster, [founder, prober]: [usize; 2]) {
+    cluster.nodes[founder].paused_until = cluster.now + seconds(10);
+    cluster.heal();
+    cluster.run_for(seconds(1));
+    cluster.blocked_links.insert((prober, founder));
+    cluster.run_for(milliseconds(9100));
+}
+
+#[test]
+fn deferred_protection_survives_a_restart() {
+    for restart_delay in [seconds(0), seconds(5)] {
+        let (mut cluster, [founder, survivor, stopped]) = recover_beside_running_majority(5);
+        cluster.kill(stopped);
+        cluster.run_for(seconds(5));
+        deliver_late_reports(&mut cluster, [founder, survivor]);
+        cluster.run_for(restart_delay);
+        cluster.restart(survivor);
+        check_both_sides_keep_data(&mut cluster, founder);
+    }
+}
+
+/// Returns a founder, and a running node that lost its majority before the command and has only had late reports.
+fn defer_protection_on_stale_node() -> (Cluster, [usize; 2]) {
+    let (mut cluster, [stale, stopped, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(1);
+    cluster.kill(stopped);
+    recover_on(&mut cluster, founder);
+    cluster.commit(1);
+    deliver_late_reports(&mut cluster, [founder, stale]);
+    assert_eq!(cluster.get_condition(stale), Condition::Trusted);
+    cluster.transfer_duration = seconds(30);
+    (cluster, [founder, stale])
+}
+
+#[test]
+fn precise_report_removes_a_deferred_protection_from_the_disk() {
+    let (mut cluster, [founder, stale]) = defer_protection_on_stale_node();
+    cluster.heal();
+    cluster.run_for(seconds(1));
+    assert_eq!(cluster.get_condition(stale), Condition::Damaged);
+    cluster.restart(stale);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_leader(), founder);
+}
+
+#[test]
+fn late_report_does_not_turn_back_a_node_that_fetches_the_recovered_data() {
+    let (mut cluster, [founder, stale]) = defer_protection_on_stale_node();
+    cluster.heal();
+    cluster.run_for(seconds(3));
+    // A report carries the configuration again after this change.
+    let stopped = cluster.get_others(&[founder, stale])[0];
+    cluster.isolate(&[stale]);
+    let result =
+        cluster.run_admin(founder, |consensus, now, id| consensus.remove_member(now, id, get_name(stopped)));
+    assert_eq!(result, Ok(()));
+    deliver_late_reports(&mut cluster, [founder, stale]);
+    assert_eq!(cluster.get_count("state replaced"), 0);
+    cluster.heal();
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_leader(), founder);
+}
+
+#[test]
+fn late_report_does_not_date_the_command_before_the_majority_returned() {
+    let (mut cluster, [leader, follower, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(1);
+    cluster.kill(follower);
+    cluster.run_for(seconds(20));
+    restart_until_ready(&mut cluster, follower);
+    recover_on(&mut cluster, founder);
+    cluster.propose(founder).unwrap();
+    cluster.run_for(seconds(1));
+    cluster.kill(follower);
+    deliver_late_reports(&mut cluster, [founder, leader]);
+    check_both_sides_keep_data(&mut cluster, founder);
+}
+
+#[test]
+fn first_write_after_an_outage_is_protected_from_a_report_that_follows_it_at_once() {
+    for offset_ms in (0..20).step_by(4) {
+        let (mut cluster, [leader, founder]) = pause_majority_during_recovery(false);
+        cluster.run_for(milliseconds(offset_ms));
+        let index = cluster.propose(leader).unwrap();
+        cluster.wait_until("the entry commits", |cluster| cluster.get_status(leader).commit_index >= index);
+        cluster.heal();
+        (0..3).for_each(|index| {
+            _ = cluster.call(index, |consensus, _| consensus.send_probe(&get_name(founder)))
+        });
+        check_both_sides_keep_data(&mut cluster, founder);
+    }
 }

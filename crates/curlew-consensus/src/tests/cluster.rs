@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::{Checkpoint, Node, Process, State, WAL_CONFIG};
 use crate::founding::DISCOVERY_DURATION;
-use crate::membership::{Fork, LogPosition};
+use crate::membership::{Fork, History, LogPosition, RaftId};
 use crate::message::{Body, Condition, GroupMessage};
 use crate::{AdminError, Consensus, Message, Output, Status};
 
@@ -87,6 +87,8 @@ pub struct Cluster {
     /// A test has rolled back a vote on purpose, so a term may have two leaders.
     pub allows_two_leaders: bool,
     leaders: BTreeMap<(u64, u64), usize>,
+    /// The history of each Raft id in an applied configuration.
+    id_histories: BTreeMap<RaftId, History>,
     /// The highest committed index at each pending barrier's request.
     pending_barriers: BTreeMap<u64, LogIndex>,
     pub barrier_results: BTreeMap<u64, LogIndex>,
@@ -128,6 +130,7 @@ impl Cluster {
             forgotten_promises: Vec::new(),
             allows_two_leaders: false,
             leaders: BTreeMap::new(),
+            id_histories: BTreeMap::new(),
             pending_barriers: BTreeMap::new(),
             barrier_results: BTreeMap::new(),
             admin_results: BTreeMap::new(),
@@ -527,6 +530,11 @@ impl Cluster {
         while let Some(entry) = process.unapplied.pop_front() {
             process.state.apply(&entry);
             process.consensus.handle_applied(entry.index);
+            let membership = &process.state.applied.membership;
+            for (id, name) in membership.get_ids().filter(|_| membership.position.index == entry.index.0) {
+                let expected = *self.id_histories.entry(id).or_insert(membership.history);
+                assert_eq!(membership.history, expected, "two histories contain id {id} of {name}");
+            }
             if !self.accepts_data_loss || process.state.applied.get_epoch().0 == key {
                 let expected = *self.hashes.entry((key, entry.index)).or_insert(process.state.hash);
                 assert_eq!(process.state.hash, expected, "n{index} disagrees at index {}", entry.index);

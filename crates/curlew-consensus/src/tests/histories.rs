@@ -4,6 +4,7 @@ use super::administration::add_member;
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::disk_faults::{get_reason, move_to_new_disk, start_cluster, wipe};
 use super::node::{Checkpoint, Image};
+use super::random_faults::check_rivalry;
 use crate::Consensus;
 use crate::message::{Condition, GroupMessage};
 
@@ -603,4 +604,67 @@ fn majority_that_resumed_keeps_its_writes_against_a_recovery_on_a_removed_node()
     [a, b, removed].into_iter().for_each(|index| cluster.restart(index));
     cluster.run_for(seconds(10));
     assert!([a, b].into_iter().all(|index| cluster.is_ready(index) && cluster.get_epoch(index) == epoch));
+}
+
+#[test]
+fn node_does_not_reuse_an_id_that_another_history_has_admitted() {
+    for founds_history in [false, true] {
+        let mut cluster = start_rival_histories(1, 1, 5);
+        cluster.nodes[1].sync_latency = milliseconds(20);
+        cluster.restart(2);
+        let find_admitted_id = |cluster: &Cluster| {
+            cluster.get_process(1).consensus.get_log_end_membership().members[&get_name(2)].learner_id
+        };
+        cluster.wait_until("n1 appends the admission", |cluster| find_admitted_id(cluster).is_some());
+        let admitted_id = find_admitted_id(&cluster).unwrap();
+        cluster.isolate(&[1]);
+        cluster.run_for(seconds(1));
+        cluster.kill(1);
+        if founds_history {
+            recover_on(&mut cluster, 2);
+        } else {
+            cluster.restart(0);
+            cluster.wait_until("n2 joins n0", |cluster| cluster.is_ready(2));
+        }
+        assert_ne!(cluster.get_raft_id(2), admitted_id);
+    }
+}
+
+/// Returns a founder, and a node that lost power before it stored the commit of its resumption and first write.
+fn meet_recovery_with_uncommitted_resumption() -> (Cluster, [usize; 2]) {
+    let (mut cluster, [founder, a, b]) = resume_without_founder(0, 5);
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(20));
+    cluster.commit(1);
+    [a, b].into_iter().for_each(|index| cluster.nodes[index].crash());
+    [founder, a].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(10));
+    assert!(get_reason(&cluster, a).contains("a rival history"));
+    (cluster, [founder, a])
+}
+
+#[test]
+fn rivalry_check_accepts_an_uncommitted_resumption_record() {
+    let (cluster, nodes) = meet_recovery_with_uncommitted_resumption();
+    check_rivalry(&cluster, nodes);
+}
+
+#[test]
+#[should_panic(expected = "are rivals, although")]
+fn rivalry_check_rejects_a_resumption_without_a_write() {
+    let (mut cluster, [founder, a, _]) = resume_without_founder(0, 5);
+    cluster.restart(founder);
+    check_rivalry(&cluster, [founder, a]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovery awaits a rival whose resumption is uncommitted")]
+fn second_recovery_does_not_await_a_rival_with_an_uncommitted_resumption() {
+    let (mut cluster, [founder, _]) = meet_recovery_with_uncommitted_resumption();
+    move_to_new_disk(&mut cluster, founder);
+    cluster.start_admin(founder, Consensus::recover);
+    cluster.run_for(seconds(20));
+    assert!(
+        !cluster.get_status(founder).membership.is_forming(),
+        "known issue: a recovery awaits a rival whose resumption is uncommitted"
+    );
 }

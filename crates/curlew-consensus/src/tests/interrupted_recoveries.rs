@@ -1,6 +1,6 @@
 //! Forced recoveries that a further fault interrupts.
 
-use super::cluster::{get_name, milliseconds, seconds};
+use super::cluster::{Cluster, get_name, milliseconds, seconds};
 use super::disk_faults::{get_reason, move_to_new_disk, start_cluster};
 use super::histories::recover_on;
 use super::node::Checkpoint;
@@ -119,8 +119,8 @@ fn recovery_waits_for_links_to_reconnect_after_a_start_or_a_pause() {
     }
 }
 
-#[test]
-fn status_names_a_failed_replacement_of_superseded_data() {
+/// Returns a node whose first install of the recovered data has failed, and the founder.
+fn fail_replacement() -> (Cluster, [usize; 2]) {
     let (mut cluster, [superseded, lost, founder]) = start_cluster();
     cluster.isolate(&[founder]);
     cluster.commit(5);
@@ -132,6 +132,23 @@ fn status_names_a_failed_replacement_of_superseded_data() {
         cluster.get_process(superseded).consensus.find_superseded_end().is_some()
     });
     cluster.call(superseded, |consensus, _| consensus.cancel_checkpoint_install());
+    (cluster, [superseded, founder])
+}
+
+#[test]
+fn status_names_a_failed_replacement_of_superseded_data() {
+    let (mut cluster, [superseded, _]) = fail_replacement();
     assert!(get_reason(&cluster, superseded).contains("needs space for a copy"));
     cluster.wait_until("the next attempt succeeds", |cluster| cluster.is_ready(superseded));
+}
+
+#[test]
+fn status_forgets_a_failed_replacement_after_another_recovery() {
+    let (mut cluster, [superseded, founder]) = fail_replacement();
+    cluster.transfer_duration = seconds(30);
+    cluster.nodes[superseded].paused_until = cluster.now + seconds(10);
+    move_to_new_disk(&mut cluster, founder);
+    recover_on(&mut cluster, founder);
+    cluster.run_for(seconds(10));
+    assert!(get_reason(&cluster, superseded).contains("fetching a checkpoint"));
 }

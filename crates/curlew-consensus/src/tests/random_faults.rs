@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 
 use super::cluster::{Cluster, get_name, milliseconds, parse_name, seconds};
 use super::node::{Checkpoint, Image};
-use crate::membership::Fork;
+use crate::membership::{Fork, LogPosition, Membership};
 use crate::{AdminError, Consensus};
 
 const DEFAULT_SEED_COUNT: u64 = 60;
@@ -151,10 +151,22 @@ fn heal_transient_faults(cluster: &mut Cluster) {
     }
 }
 
+/// Returns the term of node `index`'s uncommitted resumption record: a repetition of its committed configuration,
+/// directly before a write that the harness proposed. That write may have been acknowledged.
+fn find_resumption_term(cluster: &Cluster, index: usize) -> Option<u64> {
+    let consensus = &cluster.get_process(index).consensus;
+    let (committed, logged) = (&*consensus.membership, &**consensus.get_log_end_membership());
+    let is_repetition = logged.position > committed.position
+        && *logged == Membership { position: logged.position, ..committed.clone() };
+    let last = LogPosition { index: logged.position.index + 1, ..logged.position };
+    (is_repetition && cluster.proposals.contains(&Fork { history: logged.history, last }))
+        .then_some(last.term)
+}
+
 /// Checks that two nodes need an operator: their histories differ, and neither was recovered from a log that held
 /// the other's committed configuration and its protected write. That write counts only if the harness has proposed one
-/// up to it that the recovery lacks.
-fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
+/// up to it that the recovery lacks. An uncommitted resumption record counts too, if the recovery lacks its whole term.
+pub(super) fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
     let [first, second] = indexes.map(|index| cluster.get_status(index).membership);
     assert_ne!(first.history, second.history, "{indexes:?} are rivals in one history");
     for (recovered, other, other_index) in [(&first, &second, indexes[1]), (&second, &first, indexes[0])] {
@@ -170,7 +182,11 @@ fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
         let position = protected_write.map_or(other.position, |write| write.last.max(other.position));
         for fork in recovered.forks.iter().filter(|fork| fork.history == other.history) {
             let is_kept = position.index <= fork.last.index && position.term <= fork.last.term;
-            assert!(!is_kept, "{indexes:?} are rivals, although {fork:?} keeps {position:?}");
+            let lacks_resumption = find_resumption_term(cluster, other_index) > Some(fork.last.term);
+            assert!(
+                !is_kept || lacks_resumption,
+                "{indexes:?} are rivals, although {fork:?} keeps {position:?}"
+            );
         }
     }
 }
@@ -301,33 +317,6 @@ fn unlimited_disk_faults_never_fork_the_log() {
 #[test]
 fn forced_recoveries_amid_faults_end_in_one_history() {
     check_seeds(Severity::ForcedRecoveries, &["state discarded", "state replaced"]);
-}
-
-/// Runs `seed` with forced recoveries, and panics with `known issue: {description}` only if the run panics with a
-/// message that contains `expected_message`.
-fn reproduce_known_issue(seed: u64, expected_message: &str, description: &str) {
-    let Err(payload) = catch_unwind(|| run_seed(seed, Severity::ForcedRecoveries)) else { return };
-    let is_expected =
-        payload.downcast_ref::<String>().is_some_and(|message| message.contains(expected_message));
-    assert!(is_expected, "seed {seed} panicked without {expected_message:?}");
-    panic!("known issue: {description}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: identity.history names the losing history")]
-fn identity_names_the_winning_history_after_rival_recoveries() {
-    // The harness identifies a history by `identity.history`, so it sees no convergence and calls `recover`.
-    reproduce_known_issue(8668, "Err(RecoveryNotNeeded)", "identity.history names the losing history");
-}
-
-#[test]
-#[should_panic(expected = "known issue: check_rivalry ignores an uncommitted resumption record")]
-fn rivalry_check_accepts_an_uncommitted_resumption_record() {
-    reproduce_known_issue(
-        5546,
-        "are rivals, although",
-        "check_rivalry ignores an uncommitted resumption record",
-    );
 }
 
 #[test]
