@@ -1,6 +1,6 @@
-# A Rust subscription with a fast reader was removed on a resume (VL2)
+# A Rust subscription with a fast reader was removed on a resume
 
-**Found by** an independent model tester of the clients, as the rest of L15.
+**Found by** an independent model tester of the clients.
 
 **How it showed.** A reader that only counted resumed into 150,001 events, and got `Removed` with `overloaded` after 65,920 to 96,486.
 
