@@ -122,7 +122,8 @@ test.for(["answers", "is silent"])("an expired token clears the page while the n
   await page.route("**/console/session", (route) =>
     state === "answers" ? route.fulfill({ status: 401, json: { error } }) : route.abort(),
   );
-  if (state !== "answers") await page.clock.setFixedTime(Date.now() + 3_600_000);
+  // The token's `exp` is rounded up to a whole second, so one hour from now can still precede it.
+  if (state !== "answers") await page.clock.setFixedTime(Date.now() + 2 * 3_600_000);
   await page.getByLabel("Admin token").waitFor();
   expect(await page.content()).not.toContain("secret");
 });
