@@ -38,13 +38,29 @@ under 64 KiB/s to a majority, a large append can now cause an election that drop
 `consensus::leader_whose_entries_do_not_arrive_is_replaced_in_one_election`. Three more tests in `slow_environments.rs` check that the leader stays with 12 s syncs, with 4 MiB at 70 kB/s, and
 without a quorum of followers.
 
-## Still open: two nodes lead in turn (XF1, XF2)
+## Two nodes led in turn
 
 An independent model tester of this fix put the fault between a zone of two nodes and the other three. The two led in turn, every 5 s, and nothing committed.
 With uplinks of 10 Mbit/s and a record of 4.5 MB, the same happened without any fault, also on a382b02.
 
-One fix was tried: the leader's last heartbeat told the followers that had its entries to campaign later. It passed the consensus test, but was not kept or run on real processes.
-By reading, the driver's stall detector, which that test lacks, hands over to the follower with the longest log first, and each new term restarts the deadlines.
-The next attempt should add to it that no stall handover starts while a quorum's append deadlines run.
+**Causes.** The driver's stall detector fired before the append deadlines, and handed over to the follower with the longest log. Each new term restarted the transfers and the
+deadlines. And if the leader did step down, the follower in its zone could win with its longer log.
 
-`leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere` is expected to fail. The slow uplinks have no test.
+**Fix.** The stall detector counts no time while no quorum has the whole log, and one would with the appends that are not yet overdue. A leader that steps down for lost appends
+sends a last heartbeat, which tells every follower that is not overdue to campaign 5 s later in that term.
+
+**Attempts.** The heartbeat alone passed the consensus test, which has no driver, and fails both simulator scenarios. The first plan was to hold the stall only while the followers
+with running deadlines are a quorum. With one of five nodes down they never are, so the condition counts the nodes that have the log too.
+
+**Real processes.** Five nodes ran in network namespaces, with `tc` between the zones. The time is until the next commit, in one or two runs each.
+
+| Fault | Before | After |
+|---|---|---|
+| 4.5 MB, and 10 Mbit/s from each node to the other zone | None in 60 s, 12 elections | 11.7 s, no election |
+| The same with one of the three nodes down | None in 60 s, 12 elections | 7.9 s, no election |
+| Packets of 1,024 bytes or more are dropped | None in 60 s, 12 elections | 5.2 s, one election |
+
+**Cost.** A leader whose own uplink alone is slow, but above 64 KiB/s, now keeps leading. If only the leader's links lose entries, and one follower of four still gets them,
+the handover to it came after 5 s. Writes now wait for the append deadlines, and 5 s more if the overdue followers are no quorum. The heartbeat has a new field, so the peer messages' version changes.
+
+**Tests.** `consensus::leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere` fails without the last heartbeat, and both scenarios in `slow_replication.rs` fail without the change to the stall detector.

@@ -20,7 +20,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 4;
 const BACKOFF_DECAY_TIMEOUT_COUNT: u32 = 10;
 /// The election timeouts for which an unfit node lets the others campaign first.
 const UNFIT_DELAY_TIMEOUT_COUNT: u32 = 3;
-/// How long a leader whose entries did not arrive lets the others campaign first, besides its election timeout.
+/// How long a node with entries that did not reach a quorum lets that quorum campaign first, besides its election timeout.
 const LOST_APPENDS_CAMPAIGN_DELAY: Duration = Duration::from_secs(5);
 const MAX_WRITE_LATENCY_ALLOWANCE: Duration = Duration::from_secs(5);
 /// The followers' timeouts differ by this fraction of the range of election timeouts: 5 ms by default.
@@ -34,6 +34,8 @@ const MAX_ROUND_TRIP_TIMEOUT: Duration = Duration::from_millis(800);
 #[derive(Default)]
 pub(crate) struct Election {
     deadline: Duration,
+    /// The earliest campaign in this term. Unlike `deadline`, a late message of the leader does not reset it.
+    postponed_until: Duration,
     leader_heard_at: Duration,
     /// What the last leader measured to this node.
     pub leader_round_trip: Duration,
@@ -131,9 +133,9 @@ impl Consensus {
         self.election.deadline = self.election.deadline.max(self.run_time + delay);
     }
 
-    /// Keeps a leader whose entries did not arrive from winning again, as its longer log would let it.
+    /// Keeps a node with entries that did not reach a quorum from winning the next term, as its longer log would let it.
     pub(crate) fn postpone_campaign(&mut self) {
-        self.election.deadline += LOST_APPENDS_CAMPAIGN_DELAY;
+        self.election.postponed_until = self.election.deadline + LOST_APPENDS_CAMPAIGN_DELAY;
     }
 
     pub(crate) fn observe_term(&mut self) {
@@ -146,6 +148,7 @@ impl Consensus {
                 (election.recent_term_change_count + 1).min(FREE_TERM_CHANGE_COUNT + MAX_BACKOFF_EXPONENT);
         }
         election.backoff_changed_at = self.run_time;
+        election.postponed_until = Duration::ZERO;
         self.writes.drop_messages_before(self.raft.term);
         self.restart_election_timer();
     }
@@ -165,12 +168,13 @@ impl Consensus {
         if !self.may_campaign() || !self.is_everything_durable() {
             return None;
         }
+        let deadline = self.election.deadline.max(self.election.postponed_until);
         Some(if self.is_sole_voter() {
             Duration::ZERO
         } else if self.is_fit_to_lead() {
-            self.election.deadline
+            deadline
         } else {
-            self.election.deadline + self.config.timeouts.max_election * UNFIT_DELAY_TIMEOUT_COUNT
+            deadline + self.config.timeouts.max_election * UNFIT_DELAY_TIMEOUT_COUNT
         })
     }
 

@@ -71,6 +71,9 @@ impl Consensus {
     fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
         let (leader_id, term) = (self.raft.leader_id, self.raft.term);
         self.election.leader_round_trip = Duration::from_micros(heartbeat.round_trip_us);
+        if heartbeat.must_postpone_campaign {
+            self.postpone_campaign();
+        }
         self.observe_heartbeat_in_quarantine(&heartbeat);
         self.learn_leader_commit(heartbeat.commit.position.index);
         if self.condition == Condition::Quarantined {

@@ -13,7 +13,7 @@ use crate::consensus::Consensus;
 use crate::membership::RaftId;
 use crate::message::{BootId, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender};
 use crate::reads::PendingRead;
-use crate::replication::Replication;
+use crate::replication::{AppendState, Replication};
 use crate::status::compute_proof_time;
 use crate::sync_quorum::SyncQuorum;
 
@@ -50,6 +50,8 @@ pub(crate) struct Leadership {
     is_handing_over: bool,
     /// The cause of stepping down is [`Consensus::are_appends_lost`].
     has_lost_appends: bool,
+    /// [`Consensus::are_appends_in_transit`] at the last heartbeat.
+    is_awaiting_appends: bool,
 }
 
 #[derive(Default)]
@@ -274,9 +276,14 @@ impl Consensus {
             && let Some(leadership) = &mut self.leadership
         {
             leadership.has_lost_appends = true;
+            self.broadcast_heartbeat();
             self.become_follower(self.raft.term, raft::INVALID_ID);
             self.postpone_campaign();
         } else {
+            let is_awaiting_appends = self.are_appends_in_transit();
+            if let Some(leadership) = &mut self.leadership {
+                leadership.is_awaiting_appends = is_awaiting_appends;
+            }
             self.broadcast_heartbeat();
         }
     }
@@ -284,13 +291,31 @@ impl Consensus {
     /// Returns whether the followers that answer heartbeats but get no entries are a quorum. No handover reaches
     /// them, and they can elect another leader once the heartbeats stop.
     fn are_appends_lost(&self) -> bool {
-        self.membership.has_quorum(|id, _| {
-            let follower = self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&id));
-            follower.zip(self.raft.prs().get(id)).is_some_and(|(follower, progress)| {
-                self.is_responsive(id)
-                    && follower.replication.is_append_overdue(self.run_time, progress.matched)
-            })
-        })
+        self.membership.has_quorum(|id, _| self.get_append_state(id) == Some(AppendState::Overdue))
+    }
+
+    /// Returns whether no quorum has the whole log, but one will if the appends that are not yet overdue arrive.
+    fn are_appends_in_transit(&self) -> bool {
+        let last_index = self.get_log().get_last_index();
+        let has_log = |id| {
+            id == self.raft.id
+                || self.raft.prs().get(id).is_some_and(|progress| progress.matched >= last_index)
+        };
+        !self.membership.has_quorum(|id, _| has_log(id))
+            && (self.membership)
+                .has_quorum(|id, _| has_log(id) || self.get_append_state(id) == Some(AppendState::InTransit))
+    }
+
+    /// Returns the state of the next append to the follower `id`, if that follower is responsive, fit and behind.
+    fn get_append_state(&self, id: RaftId) -> Option<AppendState> {
+        let follower = self.leadership.as_ref()?.followers.get(&id).filter(|_| self.is_responsive(id))?;
+        follower.replication.get_append_state(self.run_time, self.raft.prs().get(id)?.matched)
+    }
+
+    /// Returns whether this node leads, and its commits wait for appends whose timeouts still run. The caller must
+    /// not count that time towards [`Self::report_stall`], because a handover restarts the transfers and the timeouts.
+    pub fn is_awaiting_appends(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.is_awaiting_appends)
     }
 
     pub(crate) fn get_follower_ids(&self) -> Vec<RaftId> {
@@ -307,7 +332,7 @@ impl Consensus {
         let (now_us, commit_index) = (self.get_now_us(), self.get_commit_index());
         let Some(leadership) = &mut self.leadership else { return };
         leadership.round = now_us.max(leadership.round + 1);
-        let round = leadership.round;
+        let (round, has_lost_appends) = (leadership.round, leadership.has_lost_appends);
         self.confirm_round();
         let commit =
             self.get_log().get_fingerprint(commit_index).expect("the commit index is within the log");
@@ -335,6 +360,8 @@ impl Consensus {
                 majority_proof_us,
                 fence_index,
                 round_trip_us,
+                must_postpone_campaign: has_lost_appends
+                    && self.get_append_state(id) != Some(AppendState::Overdue),
             };
             self.send_to_id(id, self.raft.term, GroupMessage::Heartbeat(heartbeat));
         }

@@ -14,7 +14,7 @@ use crate::log::{Fingerprint, build_entry};
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 7;
+pub const MESSAGE_VERSION: u32 = 8;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -185,6 +185,8 @@ pub(crate) struct Heartbeat {
     pub fence_index: Option<u64>,
     /// The shortest recent round trip to the follower, which is the distance without queues or losses.
     pub round_trip_us: u64,
+    /// The leader steps down because a quorum without this follower gets no entries. That quorum campaigns first.
+    pub must_postpone_campaign: bool,
 }
 
 /// What the leader believes about the follower's log.

@@ -36,10 +36,19 @@ pub(crate) struct Replication {
     append_deadline: Option<(u64, Duration)>,
 }
 
+/// Whether the timeout of a follower's next append has expired.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum AppendState {
+    InTransit,
+    Overdue,
+}
+
 impl Replication {
-    /// Returns whether the follower, which has acknowledged `matched_index`, has not got its next append in time.
-    pub fn is_append_overdue(&self, run_time: Duration, matched_index: u64) -> bool {
-        self.append_deadline.is_some_and(|(index, deadline)| index == matched_index && run_time >= deadline)
+    /// Returns the state of the append after `matched_index`, or `None` if the follower is unfit or not behind.
+    pub fn get_append_state(&self, run_time: Duration, matched_index: u64) -> Option<AppendState> {
+        let (index, deadline) = self.append_deadline?;
+        let is_overdue = index == matched_index && run_time >= deadline;
+        Some(if is_overdue { AppendState::Overdue } else { AppendState::InTransit })
     }
 
     /// Starts the timeout of the append after `matched_index`, unless it runs. An unfit follower has none, because

@@ -33,6 +33,9 @@ struct Route {
     has_held_datagram: bool,
     held: Vec<Action>,
     last_arrival: Duration,
+    /// The rate of the connection that carries entries, if it is limited. Only scenarios set it.
+    replication_bytes_per_s: Option<f64>,
+    replication_busy_until: Duration,
 }
 
 /// What every connection between two hosts suffers, as TCP presents it.
@@ -85,8 +88,15 @@ impl Network {
         let mut routes =
             [(first, second), (second, first)].into_iter().filter_map(|key| self.routes.get(&key));
         routes.try_fold(disturbed_until, |since, route| {
-            (route.closure_count == 0).then_some(since.max(route.opened_at))
+            (route.closure_count == 0).then_some(since.max(route.opened_at).max(route.replication_busy_until))
         })
+    }
+
+    #[cfg(test)]
+    pub fn set_replication_rate(&mut self, routes: &[(HostId, HostId)], bytes_per_s: Option<f64>) {
+        for &(from, to) in routes {
+            self.get_route(from, to).replication_bytes_per_s = bytes_per_s;
+        }
     }
 
     fn get_route(&mut self, from: HostId, to: HostId) -> &mut Route {
@@ -134,6 +144,19 @@ impl World {
     pub fn send_on_stream(&mut self, from: HostId, to: HostId, deliver: impl FnOnce(&mut Self) + 'static) {
         let extra_delay = if from == to { None } else { self.draw_extra_delay(0.1) };
         self.send_in_order(from, to, extra_delay.unwrap_or_default(), Box::new(deliver));
+    }
+
+    /// Queues `size_bytes` for replication. Returns the time until they are sent, if the route's rate is limited.
+    pub fn reserve_replication_time(
+        &mut self,
+        from: HostId,
+        to: HostId,
+        size_bytes: usize,
+    ) -> Option<Duration> {
+        let route = self.network.get_route(from, to);
+        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / route.replication_bytes_per_s?);
+        route.replication_busy_until = route.replication_busy_until.max(self.now) + transfer_time;
+        Some(route.replication_busy_until - self.now)
     }
 
     pub fn send_datagram(

@@ -97,7 +97,6 @@ fn leader_whose_entries_do_not_arrive_is_replaced_in_one_election() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: leadership stays in a zone")]
 fn leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere() {
     for offset in 1..5 {
         let (mut cluster, [leader, ..]) = start_cluster::<5>();
@@ -111,7 +110,7 @@ fn leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere() {
             _ => Route::Deliver,
         });
         run_load(&mut cluster, 10, |_| {});
-        assert!(cluster.get_committed_index() > index, "known issue: leadership stays in a zone");
+        assert!(cluster.get_committed_index() > index, "nothing commits:\n{}", cluster.describe());
     }
 }
 

@@ -391,7 +391,8 @@ impl StateMachine for Driver {
         }
         let status = self.consensus.get_status();
         self.update_permit(status.writable, outbox);
-        if self.stall_detector.check_stall(now, status.role == Role::Leader) {
+        let is_progress_expected = status.role == Role::Leader && !self.consensus.is_awaiting_appends();
+        if self.stall_detector.check_stall(now, is_progress_expected) {
             self.consensus.report_stall();
         }
         if let Some(execution) = &mut self.execution

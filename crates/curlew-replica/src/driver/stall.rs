@@ -1,4 +1,5 @@
-//! Detects a leader that commits nothing while work waits, whatever the cause.
+//! Detects a leader that commits nothing while work waits, for any cause but appends in transit, which have
+//! their own timeouts in consensus.
 //!
 //! A blocked thread cannot report its backlog, so the executor reports the opposite, and silence counts as
 //! waiting work.
@@ -10,7 +11,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct StallDetector {
-    /// When this node last applied an entry, had no work or did not lead.
+    /// When this node last applied an entry, had no work, awaited appends or did not lead.
     progress_at: Duration,
     is_stalled: bool,
 }
@@ -21,8 +22,8 @@ impl StallDetector {
     }
 
     /// Returns whether this node must hand over.
-    pub fn check_stall(&mut self, now: Duration, is_leader: bool) -> bool {
-        if !is_leader {
+    pub fn check_stall(&mut self, now: Duration, is_progress_expected: bool) -> bool {
+        if !is_progress_expected {
             self.record_progress(now);
         } else if !self.is_stalled && now >= self.progress_at + STALL_TIMEOUT {
             tracing::warn!(

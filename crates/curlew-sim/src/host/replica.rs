@@ -404,10 +404,18 @@ impl World {
         }
         let bytes = Rc::new(message.encode());
         self.hash_bytes(&bytes);
-        self.send_datagram(from, to, move |world| {
+        let size_bytes = bytes.len();
+        let deliver = move |world: &mut Self| {
             let message = PeerMessage::decode(&bytes).expect("a peer's message can be decoded");
             world.deliver_from_peer(to, message.route(world.servers[from].name.clone()));
-        });
+        };
+        if message.is_replication()
+            && let Some(delay) = self.reserve_replication_time(from, to, size_bytes)
+        {
+            self.schedule_after(delay, move |world| world.send_datagram(from, to, deliver));
+        } else {
+            self.send_datagram(from, to, deliver);
+        }
     }
 
     pub(super) fn deliver_from_peer(&mut self, host: HostId, output: Output) {

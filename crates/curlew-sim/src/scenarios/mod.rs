@@ -32,6 +32,7 @@ mod session_under_overload;
 mod session_under_rate_limit;
 mod silent_members_in_recovery;
 mod size_limit_under_faults;
+mod slow_replication;
 mod slow_work;
 mod stream_balancing;
 mod stream_moves;
