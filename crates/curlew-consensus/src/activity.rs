@@ -156,20 +156,27 @@ impl Consensus {
     pub(crate) fn may_have_outlived(&self, other: &Membership, report: &Report) -> bool {
         let history = self.membership.history;
         let active_at_us = self.activity.active_at.get_time_us(history);
-        // The age is that of the last recovery, which may be a later one.
+        let periods_us = self.activity.majority_periods.get_bounds_us(history);
         let is_parent = other.forks.last().is_some_and(|fork| fork.history == history);
         // `founded_at` is known once this node follows the recovery. A less precise report must not undo that.
         let founded_at_us = self.activity.founded_at.get_time_us(other.history);
         let reported_at_us = report.convert_age(report.history_age_us);
-        let Some(command_at_us) = reported_at_us.max(founded_at_us).filter(|_| is_parent) else {
-            return active_at_us.is_some();
+        let Some(command_at_us) = reported_at_us.max(founded_at_us) else {
+            // Any period may contain the command, or follow it. Only an unused recovery loses nothing in both cases.
+            return active_at_us.is_some()
+                || (is_parent && report.is_recovery_unused && !periods_us.is_empty());
         };
         let max_error_us = if founded_at_us.is_some() { 0 } else { self.get_round_trip_us(report) };
         let max_command_at_us = command_at_us.saturating_add_unsigned(max_error_us);
+        if !is_parent {
+            // The age is that of a later recovery, so it is only an upper bound of the first command's time.
+            return active_at_us.is_some()
+                || periods_us.iter().any(|&(start_us, _)| start_us <= max_command_at_us);
+        }
         // A majority that has returned since may have committed a pending call, and an unused recovery loses nothing.
         let counts_later_period = report.is_recovery_unused && active_at_us.is_some();
         active_at_us >= Some(command_at_us)
-            || self.activity.majority_periods.get_bounds_us(history).iter().any(|&(start_us, end_us)| {
+            || periods_us.iter().any(|&(start_us, end_us)| {
                 end_us >= command_at_us && (start_us <= max_command_at_us || counts_later_period)
             })
     }

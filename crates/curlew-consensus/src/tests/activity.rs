@@ -432,3 +432,43 @@ fn first_write_after_an_outage_is_protected_from_a_report_that_follows_it_at_onc
         check_both_sides_keep_data(&mut cluster, founder);
     }
 }
+
+/// Recovers a cut-off node with `entry_count` entries. The running majority holds a write that the recovery lacks,
+/// and has taken none since its nodes started. Returns the founder and a node of the majority.
+fn recover_beside_idle_majority(entry_count: usize) -> (Cluster, [usize; 2]) {
+    let (mut cluster, [a, b, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(1);
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until("the majority is ready", |cluster| cluster.is_ready(a) && cluster.is_ready(b));
+    recover_on(&mut cluster, founder);
+    (0..entry_count).for_each(|_| _ = cluster.propose(founder).unwrap());
+    cluster.run_for(seconds(1));
+    (cluster, [founder, a])
+}
+
+#[test]
+fn idle_majority_keeps_its_writes_after_an_unused_recovery_restarts() {
+    let (mut cluster, [founder, survivor]) = recover_beside_idle_majority(0);
+    restart_until_ready(&mut cluster, founder);
+    assert!(is_epoch_adopted(&mut cluster, survivor));
+}
+
+#[test]
+fn idle_majority_keeps_its_writes_after_a_second_recovery() {
+    let (mut cluster, [founder, _]) = recover_beside_idle_majority(5);
+    move_to_new_disk(&mut cluster, founder);
+    recover_on(&mut cluster, founder);
+    check_both_sides_keep_data(&mut cluster, founder);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an idle majority yields to a restarted recovery with writes")]
+fn idle_majority_keeps_its_writes_after_a_recovery_with_writes_restarts() {
+    let (mut cluster, [founder, _]) = recover_beside_idle_majority(5);
+    restart_until_ready(&mut cluster, founder);
+    assert!(
+        !is_epoch_adopted(&mut cluster, founder),
+        "known issue: an idle majority yields to a restarted recovery with writes"
+    );
+}
