@@ -115,7 +115,7 @@ impl Consensus {
     /// Handles the follower `id`'s answer to the heartbeat of `round`, which tells whether its log held the
     /// last entry that it had been sent.
     pub(crate) fn check_follower_position(&mut self, id: RaftId, round: u64, is_missing_entries: bool) {
-        let commit_index = self.get_commit_index();
+        let (term, commit_index) = (self.raft.term, self.get_commit_index());
         let Some(leadership) = &mut self.leadership else { return };
         let replication = &mut leadership.followers.entry(id).or_default().replication;
         let Some(progress) = self.raft.prs().get(id).filter(|_| round > replication.append_round) else {
@@ -125,8 +125,11 @@ impl Consensus {
         let progress = self.raft.mut_prs().get_mut(id).expect("the id is a follower");
         match (progress.state, is_missing_entries, previous) {
             // The heartbeat may have overtaken the entries. An empty append travels behind them, and is
-            // rejected only if they are lost.
-            (ProgressState::Replicate, true, Some(previous)) => {
+            // rejected only if they are lost. It also gets entries of an earlier term acknowledged, which no
+            // heartbeat does before they commit. They would otherwise count as in flight for ever.
+            (ProgressState::Replicate, _, Some(previous))
+                if is_missing_entries || (progress.matched < previous.index && previous.term < term) =>
+            {
                 replication.append_round = leadership.round;
                 let append = GroupMessage::Append {
                     previous,
@@ -135,7 +138,7 @@ impl Consensus {
                     entries: Vec::new(),
                     may_defer_write: false,
                 };
-                self.send_to_id(id, self.raft.term, append);
+                self.send_to_id(id, term, append);
             }
             (ProgressState::Replicate, true, None) => progress.become_probe(),
             (ProgressState::Probe, true, _) => progress.resume(),

@@ -590,3 +590,17 @@ fn entry_that_is_replaced_and_restored_is_not_durable_through_its_first_write() 
     consensus.handle_write_completed(consensus.now, first_write, 1000);
     assert_eq!(consensus.raft.raft_log.persisted, previous.index);
 }
+
+#[test]
+fn former_leader_catches_up_after_a_large_entry_whose_commit_it_has_not_stored() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let writable = cluster.get_status(leader).writable.unwrap();
+    // The entry alone exceeds `MAX_BYTES_IN_FLIGHT`.
+    propose_in(&mut cluster, leader, writable, Bytes::from(vec![1; 5 << 20])).unwrap();
+    cluster.run_for(seconds(1));
+    cluster.kill(leader);
+    cluster.commit(1);
+    cluster.restart(leader);
+    cluster.wait_until_converged();
+}
