@@ -28,3 +28,9 @@ A rule scanned an index with `limit: 1`. One client sent 1,100 inserts in that r
 
 **Test.** `past_states::a_past_state_outlasts_many_earlier_writes_in_a_scanned_range`, which was expected to fail before. The tester's script stopped once in its own setup, because it joins on a follower
 without the cursor of the write that admits it. A copy in which the listener makes that write passes.
+
+## The simulator's check began too late
+
+Seeds 11794, 12554, 16217 and 29124 of 40,000 failed at 014258e: a guest left a room without an event, and without a gap notice. The gateway was right in all four.
+The access was withdrawn, another room's events moved the guest's cursor on while the check ran, and the access returned. `check_guest_completeness` looked for the withdrawal
+from that cursor, and so took a later one. It now starts at the join or the room's own last event.

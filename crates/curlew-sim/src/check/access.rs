@@ -42,12 +42,15 @@ impl Checker {
     }
 
     /// Checks that `stream`, which leaves `room` without a gap notice, has its events through the record that first
-    /// withdrew the access of `guest`.
-    pub fn check_guest_completeness(&self, guest: usize, room: &str, stream: &StreamCheck) {
-        let (history, records) =
-            (self.get_history(stream.cursor.epoch), self.list_records_from(stream.cursor, 0));
+    /// withdrew the access of `guest` since `joined_seq` and the room's last event. Other rooms may have passed that record.
+    pub fn check_guest_completeness(&self, guest: usize, room: &str, stream: &StreamCheck, joined_seq: Seq) {
+        let history = self.get_history(stream.cursor.epoch);
+        let last_event = (history.events.iter())
+            .rfind(|event| *event.room == *room && event.position <= stream.cursor.position);
+        let start_seq = last_event.map_or(joined_seq, |event| event.position.seq.max(joined_seq));
+        let records = self.list_records_from(Cursor::end_of(stream.cursor.epoch, start_seq), 0);
         let allowed_count = records.iter().take_while(|record| allows_guest(record, guest, room)).count();
-        let withdrawal = Position::end_of(Seq(stream.cursor.position.seq.0 + allowed_count as u64));
+        let withdrawal = Position::end_of(Seq(start_seq.0 + allowed_count as u64));
         let missing = stream.events.list_owed(&history.events, withdrawal).find(|(owed, _)| ***owed == *room);
         assert!(missing.is_none(), "P3: guest {guest} leaves without {missing:?}, and without a gap notice");
     }

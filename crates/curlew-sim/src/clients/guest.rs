@@ -83,7 +83,8 @@ impl World {
                     && self.checker.count_epochs() > 1
                     && guest.resume_gap_rooms.iter().any(|gap_room| **gap_room == *room);
                 if !has_gap && !may_have_later_epoch_gap {
-                    self.checker.check_guest_completeness(guest.number, room, stream);
+                    let joined_seq = guest.joined_seq.unwrap_or(stream.cursor.position.seq);
+                    self.checker.check_guest_completeness(guest.number, room, stream, joined_seq);
                 }
                 assert!(stream.events.rooms.iter().any(|joined| **joined == *room), "{room} is left twice");
                 guest.left_count += 1;
