@@ -38,4 +38,4 @@ the *same* time. A new time would be later than the barrier, and need another. I
 ## Still open: both fixes delay others (XF4, XF5)
 
 An independent model tester of these fixes found that listeners wait for the barrier of another's refusal in the same request: up to 232 ms against 21 ms.
-A denied caller's slow access function reserves its reads, and delayed their writers by up to 595 ms. Neither has a test, and no fix was tried. The fixes stay, because the old bugs were wrong answers.
+A denied caller's slow access function reserves its reads, and delayed their writers by up to 595 ms. Both stay open, with tests that are expected to fail: see [the room](bug-access-checks-delay-other-callers.md) and [the mutation](bug-slow-denial-reserves-its-reads.md). The fixes stay, because the old bugs were wrong answers.

@@ -82,7 +82,12 @@ impl Core {
             let auth = &self.connections[id].identity.auth;
             let decision = rules.get(get_room_name(address)).map(|rule| rule.check(auth, address));
             if !matches!(decision, Some(Ok(AccessDecision::Allow))) {
-                self.grants.expire_membership(membership, through, self.rooms.is_unread(membership));
+                self.grants.expire_membership(
+                    membership,
+                    auth.get_caller(),
+                    through,
+                    self.rooms.is_unread(membership),
+                );
             }
         }
     }
@@ -97,7 +102,8 @@ impl Core {
     }
 
     fn expire_grant(&mut self, membership: MembershipKey, through: Position) {
-        self.grants.expire_membership(membership, through, self.rooms.is_unread(membership));
+        let caller = self.connections[self.rooms.get_membership(membership).0].identity.auth.get_caller();
+        self.grants.expire_membership(membership, caller, through, self.rooms.is_unread(membership));
     }
 
     /// Removes the `events` of a history page that a hold covers, but does not stop the stream for. The live

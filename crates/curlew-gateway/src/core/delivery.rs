@@ -278,7 +278,7 @@ impl Core {
 
     /// Arranges for connection `id` to get its next events, from the buffers or from the history.
     pub(super) fn continue_stream(&mut self, id: ConnectionId, priority: Priority) {
-        let Some(connection) = self.connections.get(id) else { return };
+        let Some(connection) = self.connections.get_mut(id) else { return };
         if !connection.listener.has_unread() {
             if connection.has_open_record {
                 self.end_open_record(id);
@@ -287,6 +287,11 @@ impl Core {
         }
         // The flush that ends the block continues the stream.
         if connection.flush_state == FlushState::Blocked {
+            return;
+        }
+        let position = connection.listener.position;
+        let is_held = |membership| self.grants.get_hold(&[membership]).is_some_and(|hold| hold <= position);
+        if self.grants.has_holds() && connection.listener.has_held_membership(is_held) {
             return;
         }
         let limit = self.get_stream_limit(id);

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use curlew_protocol::access::{
-    AccessCheck, AccessRequest, AccessVerdict, GrantId, MAX_CHECKS_PER_REQUEST, WithdrawalSearch,
-};
+use curlew_protocol::access::{AccessCheck, AccessRequest, AccessVerdict, GrantId, WithdrawalSearch};
 use curlew_protocol::link::RequestId;
+use curlew_queue::{Caller, is_within_share};
 use curlew_types::{CallError, Cursor, Position, Seq};
 use slotmap::SecondaryMap;
 
 use super::ConnectionId;
+use super::check_queue::{Batching, CheckKey, CheckQueue, Urgency};
 use super::rooms::MembershipKey;
 use super::schedule::RateLimiter;
 
@@ -32,21 +32,18 @@ const ORIGIN: Position = Position::end_of(Seq(0));
 struct Hold {
     through: Position,
     stage: Stage,
-    /// Its key in the queue of its stage. A check keeps it until it has a verdict, so no later check starves it.
-    queue_index: u64,
-    /// Whether its check gets a request of its own, because a request with other checks has failed.
-    is_isolated: bool,
+    caller: Caller,
+    /// A check keeps its key until it has a verdict, so no later check starves it.
+    key: CheckKey,
     /// How far a node's search for its withdrawal has come.
     search: Option<WithdrawalSearch>,
 }
 
 enum Stage {
-    /// It is in the background queue.
-    Background,
-    /// It is in the urgent queue.
-    Urgent,
-    /// A node has its check. `is_urgent` chooses its queue if that gives no lasting verdict.
-    Checking { grant: GrantId, is_urgent: bool },
+    /// Its check is in the [`CheckQueue`].
+    Queued,
+    /// A node has its check.
+    Checking(GrantId),
     /// Its check waits for the new token of its suspended connection.
     AwaitingToken,
     /// It ends once its listener has the events through the hold.
@@ -77,6 +74,12 @@ pub(super) enum Consequence {
     Disconnect,
 }
 
+/// A request that the node has not answered.
+struct PendingRequest {
+    checks: Vec<(GrantId, MembershipKey)>,
+    callers: Vec<Caller>,
+}
+
 /// The access state of a shard's memberships.
 pub(super) struct Grants {
     /// Never iterated, so its order cannot affect behaviour.
@@ -84,11 +87,9 @@ pub(super) struct Grants {
     /// The memberships that the node watches, in both directions.
     watched_grants: SecondaryMap<MembershipKey, GrantId>,
     watched_memberships: BTreeMap<GrantId, MembershipKey>,
-    /// An entry of either queue is stale unless its membership is at that stage.
-    urgent_queue: BTreeMap<u64, MembershipKey>,
-    background_queue: BTreeMap<u64, MembershipKey>,
+    queue: CheckQueue,
     background_budget: RateLimiter,
-    requests: BTreeMap<RequestId, Vec<(GrantId, MembershipKey)>>,
+    requests: BTreeMap<RequestId, PendingRequest>,
     refusals: BTreeSet<(ConnectionId, MembershipKey)>,
     /// The watches that the node has yet to be told to end.
     released: Vec<GrantId>,
@@ -108,8 +109,7 @@ impl Grants {
             holds: HashMap::new(),
             watched_grants: SecondaryMap::new(),
             watched_memberships: BTreeMap::new(),
-            urgent_queue: BTreeMap::new(),
-            background_queue: BTreeMap::new(),
+            queue: CheckQueue::default(),
             background_budget: RateLimiter::new(checks_per_s, BACKGROUND_BURST_DURATION),
             requests: BTreeMap::new(),
             refusals: BTreeSet::new(),
@@ -144,30 +144,39 @@ impl Grants {
         &mut self,
         connection: ConnectionId,
         membership: MembershipKey,
+        caller: &Caller,
         version: Position,
         has_dependencies: bool,
     ) {
         self.remove_membership(connection, membership);
         // An authorization starts no watch. The first check does, and so it must not wait.
         if has_dependencies || version < self.reset_position {
-            self.queue_check(membership, version, true);
+            self.queue_check(membership, caller.clone(), version, true);
         }
     }
 
     /// Discards the verdicts on `membership`, and holds it after `through` for a check under its new identity.
-    pub fn restart_check(&mut self, connection: ConnectionId, membership: MembershipKey, through: Position) {
-        self.record_authorization(connection, membership, through, true);
+    pub fn restart_check(
+        &mut self,
+        connection: ConnectionId,
+        membership: MembershipKey,
+        caller: &Caller,
+        through: Position,
+    ) {
+        self.record_authorization(connection, membership, caller, through, true);
     }
 
     /// Queues the check of `membership`, if it has waited for a new token.
     pub fn resume_check(&mut self, membership: MembershipKey) {
-        if let Some(&Hold { through, stage: Stage::AwaitingToken, .. }) = self.holds.get(&membership) {
-            self.queue_check(membership, through, true);
+        if let Some(Hold { stage: Stage::AwaitingToken, .. }) = self.holds.get(&membership) {
+            self.requeue_check(membership, Batching::SameCaller);
         }
     }
 
     pub fn remove_membership(&mut self, connection: ConnectionId, membership: MembershipKey) {
-        self.holds.remove(&membership);
+        if let Some(Hold { stage: Stage::Queued, caller, key, .. }) = self.holds.remove(&membership) {
+            self.queue.remove_check(&caller, key);
+        }
         self.refusals.remove(&(connection, membership));
         let grant = self.end_watch(membership);
         self.released.extend(grant);
@@ -180,48 +189,50 @@ impl Grants {
     }
 
     /// Holds `membership` after `through`, unless it is held already.
-    pub fn expire_membership(&mut self, membership: MembershipKey, through: Position, has_unread: bool) {
+    pub fn expire_membership(
+        &mut self,
+        membership: MembershipKey,
+        caller: &Caller,
+        through: Position,
+        has_unread: bool,
+    ) {
         self.end_watch(membership);
         if !self.holds.contains_key(&membership) {
-            self.queue_check(membership, through, has_unread);
+            self.queue_check(membership, caller.clone(), through, has_unread);
         }
     }
 
-    /// Queues a new check last, and an unfinished one at its previous index. A node that has time for only a part
-    /// of a request runs its first checks, so the oldest check always advances.
-    fn queue_check(&mut self, membership: MembershipKey, through: Position, is_urgent: bool) {
-        let (stage, queue) = if is_urgent {
-            (Stage::Urgent, &mut self.urgent_queue)
-        } else {
-            (Stage::Background, &mut self.background_queue)
-        };
+    /// Holds `membership`, which has no queued check, and queues a new one last.
+    fn queue_check(&mut self, membership: MembershipKey, caller: Caller, through: Position, is_urgent: bool) {
         self.last_queue_index += 1;
-        let (queue_index, search) = self
-            .holds
-            .get(&membership)
-            .map_or((self.last_queue_index, None), |hold| (hold.queue_index, hold.search));
-        queue.insert(queue_index, membership);
-        self.holds.insert(membership, Hold { through, stage, queue_index, is_isolated: false, search });
-        // Stale entries must not accumulate behind a slow queue.
-        if self.background_queue.len() > 2 * self.holds.len() + MAX_CHECKS_PER_REQUEST {
-            let mut seen = BTreeSet::new();
-            self.background_queue.retain(|_, key| {
-                matches!(self.holds.get(key), Some(Hold { stage: Stage::Background, .. }))
-                    && seen.insert(*key)
-            });
-        }
+        let urgency = if is_urgent { Urgency::Urgent } else { Urgency::Background };
+        let key = CheckKey { urgency, index: self.last_queue_index };
+        self.queue.insert_check(&caller, key, membership, Batching::AnyCaller);
+        self.holds.insert(membership, Hold { through, stage: Stage::Queued, caller, key, search: None });
+    }
+
+    /// Queues an unfinished check at its previous key. A node that has time for only a part of a request runs its
+    /// first checks, so the oldest check always advances.
+    fn requeue_check(&mut self, membership: MembershipKey, batching: Batching) -> &mut Hold {
+        let hold = self.holds.get_mut(&membership).expect("an unfinished check has a hold");
+        hold.stage = Stage::Queued;
+        self.queue.insert_check(&hold.caller, hold.key, membership, batching);
+        hold
     }
 
     /// Records that an event has arrived for `membership`, whose check must then wait no longer.
     pub fn prioritize_check(&mut self, membership: MembershipKey) {
-        match self.holds.get_mut(&membership) {
-            Some(Hold { stage: stage @ Stage::Background, queue_index, .. }) => {
-                self.last_queue_index += 1;
-                (*stage, *queue_index) = (Stage::Urgent, self.last_queue_index);
-                self.urgent_queue.insert(*queue_index, membership);
-            }
-            Some(Hold { stage: Stage::Checking { is_urgent, .. }, .. }) => *is_urgent = true,
-            _ => {}
+        let Some(hold) = self.holds.get_mut(&membership) else { return };
+        if hold.key.urgency == Urgency::Urgent {
+            return;
+        }
+        if matches!(hold.stage, Stage::Queued) {
+            self.queue.remove_check(&hold.caller, hold.key);
+            self.last_queue_index += 1;
+            hold.key = CheckKey { urgency: Urgency::Urgent, index: self.last_queue_index };
+            self.queue.insert_check(&hold.caller, hold.key, membership, Batching::AnyCaller);
+        } else {
+            hold.key.urgency = Urgency::Urgent;
         }
     }
 
@@ -242,9 +253,12 @@ impl Grants {
     /// Queues the checks again that the previous link did not answer.
     pub fn recall_checks(&mut self) {
         self.released.clear();
-        for (grant, membership) in std::mem::take(&mut self.requests).into_values().flatten() {
-            if let Some((through, is_urgent)) = self.get_check(membership, grant) {
-                self.queue_check(membership, through, is_urgent);
+        for PendingRequest { checks, callers } in std::mem::take(&mut self.requests).into_values() {
+            self.queue.finish_request(&callers);
+            for (grant, membership) in checks {
+                if self.get_check(membership, grant).is_some() {
+                    self.requeue_check(membership, Batching::AnyCaller);
+                }
             }
         }
     }
@@ -254,25 +268,31 @@ impl Grants {
         (self.newest_position, self.reset_position) = (ORIGIN, ORIGIN);
     }
 
-    /// Returns the hold and the urgency of `membership`, if it awaits the verdict on `grant`.
-    fn get_check(&self, membership: MembershipKey, grant: GrantId) -> Option<(Position, bool)> {
-        match self.holds.get(&membership)? {
-            &Hold { through, stage: Stage::Checking { grant: awaited, is_urgent }, .. }
-                if awaited == grant =>
-            {
-                Some((through, is_urgent))
+    /// Returns the hold of `membership`, if it awaits the verdict on `grant`.
+    fn get_check(&self, membership: MembershipKey, grant: GrantId) -> Option<&Hold> {
+        self.holds
+            .get(&membership)
+            .filter(|hold| matches!(hold.stage, Stage::Checking(awaited) if awaited == grant))
+    }
+
+    /// Returns the urgency of the next request, unless there is none or it must wait for the node's response.
+    fn get_next_urgency(&self) -> Option<Urgency> {
+        let (urgency, own_request_count) = self.queue.peek_batch()?;
+        let has_capacity = match urgency {
+            Urgency::Urgent => {
+                is_within_share(own_request_count, self.requests.len(), MAX_REQUESTS_IN_FLIGHT)
             }
-            _ => None,
-        }
+            Urgency::Background => self.requests.len() < MAX_BACKGROUND_REQUESTS_IN_FLIGHT,
+        };
+        has_capacity.then_some(urgency)
     }
 
     /// Returns when [`Self::take_request`] next has a check, unless that depends on the node's response.
     pub fn get_next_request_time(&self) -> Option<Duration> {
-        if !self.urgent_queue.is_empty() && self.requests.len() < MAX_REQUESTS_IN_FLIGHT {
-            return Some(self.postponed_until);
-        }
-        (!self.background_queue.is_empty() && self.requests.len() < MAX_BACKGROUND_REQUESTS_IN_FLIGHT)
-            .then(|| self.postponed_until.max(self.background_budget.get_refill_time()))
+        Some(match self.get_next_urgency()? {
+            Urgency::Urgent => self.postponed_until,
+            Urgency::Background => self.postponed_until.max(self.background_budget.get_refill_time()),
+        })
     }
 
     /// Returns the next request for the node, whose stream is at `frontier`.
@@ -285,53 +305,27 @@ impl Grants {
         if !self.released.is_empty() {
             return Some(AccessRequest::Release(std::mem::take(&mut self.released)));
         }
-        if now < self.postponed_until || self.requests.len() >= MAX_REQUESTS_IN_FLIGHT {
+        let urgency = self.get_next_urgency().filter(|_| now >= self.postponed_until)?;
+        if urgency == Urgency::Background && !self.background_budget.has_budget(now) {
             return None;
         }
-        let mut memberships = self.start_checks(true);
-        if memberships.is_empty()
-            && self.requests.len() < MAX_BACKGROUND_REQUESTS_IN_FLIGHT
-            && self.background_budget.has_budget(now)
-        {
-            memberships = self.start_checks(false);
+        let (memberships, callers) = self.queue.take_batch(urgency);
+        if urgency == Urgency::Background {
             self.background_budget.spend(now, memberships.len() as u64);
         }
         // No two requests have the same first grant.
-        let &(GrantId(id), _) = memberships.first()?;
-        let checks = memberships
-            .iter()
-            .map(|&(grant, membership)| {
-                let Hold { through, search, .. } = self.holds[&membership];
-                AccessCheck { search, ..create_check(membership, grant, through) }
-            })
-            .collect();
-        self.requests.insert(id, memberships);
+        let id = self.last_id + 1;
+        self.last_id += memberships.len() as u64;
+        let request = PendingRequest { checks: (id..).map(GrantId).zip(memberships).collect(), callers };
+        let start_check = |&(grant, membership): &(GrantId, MembershipKey)| {
+            let hold = self.holds.get_mut(&membership).expect("a queued check has a hold");
+            hold.stage = Stage::Checking(grant);
+            AccessCheck { search: hold.search, ..create_check(membership, grant, hold.through) }
+        };
+        let checks = request.checks.iter().map(start_check).collect();
+        self.requests.insert(id, request);
         let after = Cursor { position: frontier.position.max(self.newest_position), ..frontier };
         Some(AccessRequest::Check { id, checks, after })
-    }
-
-    /// Takes the memberships of one request from the urgent queue, or else from the background queue.
-    fn start_checks(&mut self, is_urgent: bool) -> Vec<(GrantId, MembershipKey)> {
-        let queue = if is_urgent { &mut self.urgent_queue } else { &mut self.background_queue };
-        let mut memberships = Vec::new();
-        while memberships.len() < MAX_CHECKS_PER_REQUEST
-            && let Some((queue_index, membership)) = queue.pop_first()
-        {
-            let Some(Hold { stage, is_isolated, .. }) = self.holds.get_mut(&membership) else { continue };
-            if matches!((&stage, is_urgent), (Stage::Urgent, true) | (Stage::Background, false)) {
-                if *is_isolated && !memberships.is_empty() {
-                    queue.insert(queue_index, membership);
-                    break;
-                }
-                self.last_id += 1;
-                *stage = Stage::Checking { grant: GrantId(self.last_id), is_urgent };
-                memberships.push((GrantId(self.last_id), membership));
-                if *is_isolated {
-                    break;
-                }
-            }
-        }
-        memberships
     }
 
     /// Applies the `verdicts` of request `id`.
@@ -343,8 +337,10 @@ impl Grants {
         get_member: impl Fn(MembershipKey) -> Member,
     ) -> Vec<(ConnectionId, Consequence)> {
         let (mut consequences, has_several_checks) = (Vec::new(), verdicts.len() > 1);
-        for ((grant, membership), verdict) in self.requests.remove(&id).into_iter().flatten().zip(verdicts) {
-            let Some((through, is_urgent)) = self.get_check(membership, grant) else {
+        let Some(PendingRequest { checks, callers }) = self.requests.remove(&id) else { return consequences };
+        self.queue.finish_request(&callers);
+        for ((grant, membership), verdict) in checks.into_iter().zip(verdicts) {
+            let Some(&Hold { through, ref caller, .. }) = self.get_check(membership, grant) else {
                 self.released.extend((verdict == AccessVerdict::Watched).then_some(grant));
                 continue;
             };
@@ -358,12 +354,16 @@ impl Grants {
                     self.watched_memberships.insert(grant, membership);
                 }
                 AccessVerdict::AllowedThrough(seq) => {
-                    self.holds.remove(&membership);
-                    self.queue_check(membership, through.max(Position::end_of(seq)), has_unread);
+                    self.queue_check(
+                        membership,
+                        caller.clone(),
+                        through.max(Position::end_of(seq)),
+                        has_unread,
+                    );
                 }
                 AccessVerdict::Searching(allowed_position, search) => {
-                    self.queue_check(membership, through.max(allowed_position), is_urgent);
-                    self.holds.entry(membership).and_modify(|hold| hold.search = Some(search));
+                    let hold = self.requeue_check(membership, Batching::SameCaller);
+                    (hold.through, hold.search) = (through.max(allowed_position), Some(search));
                 }
                 AccessVerdict::Refused(through, seq, error) => {
                     // The check may have judged the new token, while the old one allowed the events before the refresh.
@@ -376,7 +376,8 @@ impl Grants {
                 }
                 AccessVerdict::Postponed => {
                     self.postponed_until = now + POSTPONEMENT_DELAY;
-                    self.queue_check(membership, through, is_urgent);
+                    // Another caller may have used up the request's time, and would do so again.
+                    self.requeue_check(membership, Batching::SameCaller);
                 }
                 // A node runs no check of a gateway credential under an expired token.
                 AccessVerdict::Failed if is_suspended => {
@@ -384,8 +385,7 @@ impl Grants {
                 }
                 // The checks of a request share one time limit, which the others may have used up.
                 AccessVerdict::Failed if has_several_checks => {
-                    self.queue_check(membership, through, is_urgent);
-                    self.holds.entry(membership).and_modify(|hold| hold.is_isolated = true);
+                    self.requeue_check(membership, Batching::Isolated);
                 }
                 AccessVerdict::Failed => consequence = Consequence::Disconnect,
             }
@@ -412,46 +412,115 @@ impl Grants {
 
 #[cfg(test)]
 mod tests {
+    use curlew_protocol::access::MAX_CHECKS_PER_REQUEST;
     use curlew_types::{Auth, Epoch};
     use slotmap::SlotMap;
 
     use super::*;
 
-    /// The node runs only the first check of each request, and a write expires that verdict at once.
-    #[test]
-    fn every_postponed_check_gets_a_verdict_while_writes_continue() {
-        for count in [2, MAX_CHECKS_PER_REQUEST + 1, 3 * MAX_CHECKS_PER_REQUEST] {
-            let (mut grants, mut memberships) = (Grants::new(1), SlotMap::<MembershipKey, ()>::with_key());
-            (0..count).for_each(|_| grants.expire_membership(memberships.insert(()), ORIGIN, true));
+    /// Listeners that always have an event waiting.
+    struct Fixture {
+        grants: Grants,
+        callers: SlotMap<MembershipKey, Caller>,
+        now: Duration,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            Self { grants: Grants::new(1), callers: SlotMap::with_key(), now: Duration::ZERO }
+        }
+
+        fn add_checks(&mut self, subject: &str, check_count: usize) {
+            for _ in 0..check_count {
+                let membership = self.callers.insert(Some(subject.into()));
+                self.grants.expire_membership(membership, &self.callers[membership], ORIGIN, true);
+            }
+        }
+
+        /// Returns the requests that are due after a postponement, each with the subjects of its checks.
+        fn take_requests(&mut self) -> Vec<(RequestId, Vec<String>)> {
+            self.now += POSTPONEMENT_DELAY;
             let frontier = Cursor::end_of(Epoch::default(), Seq(1));
-            let create_check = |_, grant, through| AccessCheck {
+            let create_check = |membership, grant, through| AccessCheck {
                 grant,
-                auth: Auth::ANONYMOUS.into(),
+                auth: Auth { subject: self.callers[membership].clone(), ..Auth::ANONYMOUS }.into(),
                 room: "a".into(),
                 through,
                 search: None,
             };
+            let list_subjects = |request| {
+                let AccessRequest::Check { id, checks, .. } = request else { panic!("no grant is watched") };
+                (id, checks.iter().map(|check| check.auth.subject.as_deref().unwrap().to_owned()).collect())
+            };
+            std::iter::from_fn(|| self.grants.take_request(self.now, frontier, create_check))
+                .map(list_subjects)
+                .collect()
+        }
+
+        /// Answers like a node that has time for `run_count` checks of each request, and starts no watch.
+        fn answer_requests(&mut self, requests: Vec<(RequestId, Vec<String>)>, run_count: usize) {
             let get_member = |_| Member {
                 connection: ConnectionId::default(),
                 has_unread: true,
                 is_suspended: false,
                 refresh_position: None,
             };
-            for now in (0..count as u32).map(|round| round * POSTPONEMENT_DELAY) {
-                let requests =
-                    Vec::from_iter(std::iter::from_fn(|| grants.take_request(now, frontier, create_check)));
-                for request in requests {
-                    let AccessRequest::Check { id, checks, .. } = request else {
-                        panic!("no grant is watched")
-                    };
-                    let mut verdicts = vec![AccessVerdict::Postponed; checks.len()];
-                    verdicts[0] = AccessVerdict::AllowedThrough(Seq(1));
-                    grants.handle_verdicts(now, id, verdicts, get_member);
-                }
+            for (id, subjects) in requests {
+                let mut verdicts = vec![AccessVerdict::AllowedThrough(Seq(1)); run_count];
+                verdicts.resize(subjects.len(), AccessVerdict::Postponed);
+                self.grants.handle_verdicts(self.now, id, verdicts, get_member);
             }
-            let starved_count =
-                memberships.keys().filter(|&key| grants.get_hold(&[key]) == Some(ORIGIN)).count();
-            assert_eq!(starved_count, 0, "of {count} memberships");
         }
+
+        fn run_round(&mut self, run_count: usize) {
+            let requests = self.take_requests();
+            self.answer_requests(requests, run_count);
+        }
+    }
+
+    #[test]
+    fn every_postponed_check_gets_a_verdict_while_writes_continue() {
+        for count in [2, MAX_CHECKS_PER_REQUEST + 1, 3 * MAX_CHECKS_PER_REQUEST] {
+            for caller_count in [1, 2, count] {
+                let mut fixture = Fixture::new();
+                (0..count).for_each(|index| fixture.add_checks(&format!("user{}", index % caller_count), 1));
+                (0..count).for_each(|_| fixture.run_round(1));
+                let is_starved = |&key: &MembershipKey| fixture.grants.get_hold(&[key]) == Some(ORIGIN);
+                assert_eq!(fixture.callers.keys().filter(is_starved).count(), 0, "of {count} memberships");
+            }
+        }
+    }
+
+    #[test]
+    fn a_check_waits_for_no_backlog_of_another_callers_unwatched_memberships() {
+        let mut fixture = Fixture::new();
+        fixture.add_checks("ann", 10_000);
+        (0..50).for_each(|_| fixture.run_round(MAX_CHECKS_PER_REQUEST));
+        assert!(!fixture.take_requests().is_empty());
+        fixture.add_checks("bob", 1);
+        assert!(matches!(&fixture.take_requests()[..], [(_, subjects)] if subjects == &["bob"]));
+    }
+
+    #[test]
+    fn a_postponed_check_shares_no_further_request_with_another_caller() {
+        let mut fixture = Fixture::new();
+        fixture.add_checks("ann", MAX_CHECKS_PER_REQUEST - 1);
+        fixture.add_checks("bob", 1);
+        fixture.run_round(1);
+        assert!(fixture.take_requests().iter().any(|(_, subjects)| subjects == &["bob"]));
+    }
+
+    #[test]
+    fn callers_with_few_checks_fill_every_request_also_after_a_lost_link() {
+        let mut fixture = Fixture::new();
+        (0..1_000).for_each(|index| fixture.add_checks(&format!("user{index}"), 2));
+        for _ in 0..2 {
+            let check_counts =
+                Vec::from_iter(fixture.take_requests().iter().map(|(_, subjects)| subjects.len()));
+            assert_eq!(check_counts, [MAX_CHECKS_PER_REQUEST; MAX_REQUESTS_IN_FLIGHT]);
+            fixture.grants.recall_checks();
+        }
+        fixture.callers.keys().for_each(|key| fixture.grants.remove_membership(ConnectionId::default(), key));
+        assert_eq!(fixture.grants.get_next_request_time(), None);
     }
 }

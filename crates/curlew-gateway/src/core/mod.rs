@@ -13,6 +13,7 @@ mod batch;
 mod bulk_targets;
 mod byte_queue;
 mod calls;
+mod check_queue;
 mod connection;
 mod delivery;
 mod frames;

@@ -480,9 +480,10 @@ impl Core {
             OperationKind::Recheck { .. } => self.confirm_authentication(id),
             OperationKind::Leave => unreachable!("a leave finishes when it starts"),
         }
-        let listener = &self.connections[id].listener;
+        let Connection { listener, identity, .. } = &self.connections[id];
+        let caller = identity.auth.get_caller();
         for membership in allowed_keys.iter().filter_map(|&key| listener.find_membership(key)) {
-            self.grants.record_authorization(id, membership, version.position, has_dependencies);
+            self.grants.record_authorization(id, membership, caller, version.position, has_dependencies);
         }
         running.rooms.into_iter().for_each(|key| self.rooms.release(key));
         true
@@ -491,17 +492,18 @@ impl Core {
     /// Lets the running recheck of connection `id`, whose listener is at its hold, continue through `end`, where the
     /// last room was refused. A record after the hold may be the cause, so checks decide on those rooms' events.
     fn extend_recheck(&mut self, id: ConnectionId, end: Position) {
-        let Connection { listener, operations, .. } = &mut self.connections[id];
+        let Connection { listener, operations, identity, .. } = &mut self.connections[id];
+        let caller = identity.auth.get_caller();
         let Some(running) = operations.as_mut().and_then(|queue| queue.running.as_mut()) else { return };
         let Some(Authorization { cursor, refused, has_dependencies, .. }) = &running.authorization else {
             return;
         };
         for membership in running.rooms.iter().filter_map(|&key| listener.find_membership(key)) {
-            self.grants.record_authorization(id, membership, cursor.position, *has_dependencies);
+            self.grants.record_authorization(id, membership, caller, cursor.position, *has_dependencies);
         }
         let refused_keys = refused.iter().filter_map(|(address, _)| self.rooms.find(address));
         for membership in refused_keys.filter_map(|key| listener.find_membership(key)) {
-            self.grants.restart_check(id, membership, running.hold);
+            self.grants.restart_check(id, membership, caller, running.hold);
         }
         running.hold = end;
     }

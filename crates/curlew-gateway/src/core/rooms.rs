@@ -139,6 +139,14 @@ impl Listener {
         !self.unread.is_empty()
     }
 
+    /// Returns whether any unread membership `is_held`. The next search starts with that one, so the verdicts on
+    /// all of a listener's rooms do not each cost the shard a pass over them.
+    pub fn has_held_membership(&mut self, is_held: impl Fn(MembershipKey) -> bool) -> bool {
+        let Some(index) = self.unread.iter().copied().rposition(is_held) else { return false };
+        self.unread[index..].rotate_left(1);
+        true
+    }
+
     pub fn mark_unread(&mut self, membership: MembershipKey) {
         self.unread.push(membership);
     }

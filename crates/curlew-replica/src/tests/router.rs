@@ -208,8 +208,8 @@ fn check_access_on_stale_node(request: LinkRequest, committed: &Version) -> (boo
                 }
                 Output::Link(_, LinkResponse::Access(AccessResponse::Checked { verdicts, .. })) => {
                     return match verdicts[..] {
-                        [AccessVerdict::Watched] => (true, barrier_count),
-                        [AccessVerdict::Refused(..)] => (false, barrier_count),
+                        [AccessVerdict::Watched, ..] => (true, barrier_count),
+                        [AccessVerdict::Refused(..), ..] => (false, barrier_count),
                         _ => panic!("expected a final verdict, got {verdicts:?}"),
                     };
                 }
@@ -250,4 +250,28 @@ fn a_room_refusal_that_read_the_time_is_decided_after_a_barrier() {
             "{room}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a check waits for the barrier of another caller's refusal")]
+fn a_check_needs_no_barrier_for_another_callers_refusal_that_read_the_time() {
+    let version = create_state().publish();
+    let create_check = |(id, room): (u64, &&str)| AccessCheck {
+        grant: GrantId(id),
+        auth: Arc::new(Auth { subject: Some(format!("user{id}").into()), ..Auth::ANONYMOUS }),
+        room: (*room).into(),
+        through: version.cursor().position,
+        search: None,
+    };
+    let count_barriers = |rooms: &[&str]| {
+        let checks = (1..).zip(rooms).map(create_check).collect();
+        let request = AccessRequest::Check { id: 1, checks, after: version.cursor() };
+        check_access_on_stale_node(LinkRequest::Access(request), &version).1
+    };
+    assert_eq!(count_barriers(&["countedRoom"]), 0);
+    assert_eq!(
+        count_barriers(&["countedRoom", "leasedRoom"]),
+        0,
+        "known issue: a check waits for the barrier of another caller's refusal"
+    );
 }

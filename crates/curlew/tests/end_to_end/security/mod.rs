@@ -11,6 +11,7 @@ mod outside_logins;
 mod refusals;
 mod revocation;
 mod rotation;
+mod slow_access;
 mod withdrawn_access;
 
 use std::ffi::OsString;
