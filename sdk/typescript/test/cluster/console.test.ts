@@ -290,6 +290,8 @@ test("every view says since when its frozen node is silent, and recovers", async
     await saveScreenshot(page, "console-frozen-node");
     await pollTexts(roomsPage, "#tail-state").toEqual([expect.stringContaining("Not live since")]);
     await tablesPage.getByText("Not live since").waitFor();
+    // Each tab polls by itself, and a failed read of the metrics makes the members unknown before the banner appears.
+    await page.getByText("Not live since").waitFor();
     const banner = await page.locator("#staleness").innerText();
     await page.getByRole("link", { name: "Tasks" }).click();
     await page.waitForEvent("requestfailed", (request) => request.url().endsWith("/v1/status"));
