@@ -43,8 +43,8 @@ export interface DatabaseFactory {
 interface WatchedKey {
   /** The last text that this page has seen in `localStorage`. */
   text: string;
-  /** Returns the text of an empty value that is newer than `removedText`. */
-  createTombstone(removedText: string): string;
+  /** Returns the text of an empty value that is newer than `removedText`. `durableText` is the copy that it replaces. */
+  createTombstone(removedText: string, durableText?: string): string;
 }
 
 export class DurableCopy {
@@ -110,12 +110,17 @@ export class DurableCopy {
     if (text !== null) return;
     this.watchedKeys.delete(key);
     try {
-      await this.runTransaction("readwrite", (store, transaction) => {
-        const request = store.put(watchedKey.createTombstone(watchedKey.text), key);
+      const tombstone = watchedKey.createTombstone(watchedKey.text);
+      const durableText = await this.runTransaction("readwrite", (store, transaction) => {
+        const request = store.get(key);
+        store.put(tombstone, key);
         // A page that is being left runs no further task, in which the transaction would commit by itself.
         transaction.commit?.();
         return request;
       });
+      // The copy may have had writes that this page has not seen.
+      const mergedTombstone = watchedKey.createTombstone(watchedKey.text, durableText);
+      if (mergedTombstone !== tombstone) await this.replaceText(key, tombstone, mergedTombstone);
     } catch (error) {
       this.watchKey(key, watchedKey);
       throw error;

@@ -17,6 +17,8 @@ export interface ValueFormat<Value> {
   /** `text` is `undefined` if the key has no value. */
   parse(text: string | undefined): Value;
   stringify(value: Value): string;
+  /** Returns the value of a removed key, given those of its earlier values that are known. */
+  createClearedValue(values: Value[]): Value;
 }
 
 /** How long another tab's write may take to become visible. */
@@ -186,20 +188,25 @@ export class SharedKey<Value extends { revision?: number }> {
   }
 
   private watchKey(text: string): void {
-    const createTombstone = (removedText: string) => this.createTombstone(removedText);
+    const createTombstone = this.createTombstone.bind(this);
     this.localState.durableCopy?.watchKey(this.key, { text, createTombstone });
   }
 
   /** All tabs compute the same revision, so one that sees the removal late does not supersede a later write. */
-  private createTombstone(removedText: string): string {
-    let removedRevision = 0;
-    try {
-      removedRevision = this.format.parse(removedText).revision ?? 0;
-    } catch {
-      // Removing the key is also how an application discards an unreadable value.
-    }
+  private createTombstone(removedText: string, durableText?: string): string {
+    const parseIfReadable = (text: string | undefined) => {
+      try {
+        return this.format.parse(text);
+      } catch {
+        // Removing the key is also how an application discards an unreadable value.
+        return this.format.parse(undefined);
+      }
+    };
+    const removedValue = parseIfReadable(removedText);
+    const removedRevision = removedValue.revision ?? 0;
     const revision = (Math.floor(removedRevision / REVISIONS_PER_REMOVAL) + 1) * REVISIONS_PER_REMOVAL;
-    return this.format.stringify({ ...this.format.parse(undefined), revision });
+    const value = this.format.createClearedValue([removedValue, parseIfReadable(durableText)]);
+    return this.format.stringify({ ...value, revision });
   }
 
   private async publishRevision(revision: number): Promise<void> {

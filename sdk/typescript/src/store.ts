@@ -8,6 +8,8 @@ import { createSessionId } from "./platform.ts";
 import { type KeyValueStorage, SharedKey, sleep } from "./shared-key.ts";
 import {
   applyTakeover,
+  countTakeovers,
+  createClearedValue,
   createValueFormat,
   getLocalId,
   type SavedMutation,
@@ -30,10 +32,6 @@ const unclaimedStoresByStorage = new WeakMap<KeyValueStorage, Map<string, Client
 
 function describeMutations(mutations: StoredMutation[]): string {
   return mutations.map(({ id, body }) => `${id} ${body.firstSend?.firstSentMs}`).join();
-}
-
-function countTakeovers({ takeovers = [], evictedTakeoverCount = 0 }: StoredValue): number {
-  return evictedTakeoverCount + takeovers.length;
 }
 
 /** Returns the name under which the cluster runs the mutation at most once. */
@@ -123,12 +121,7 @@ export class ClientStore<AppState = unknown> {
   static async remove(storage: KeyValueStorage, key: string): Promise<void> {
     const { sharedKey, unclaimedStores } = new ClientStore(storage, key);
     await sharedKey.waitForFinalWrites();
-    await sharedKey.updateValue(({ takeovers = [], evictedTakeoverCount = 0 }) => ({
-      rooms: [],
-      mutations: [],
-      takeovers,
-      evictedTakeoverCount,
-    }));
+    await sharedKey.updateValue((value) => createClearedValue([value]));
     unclaimedStores.delete(key);
   }
 

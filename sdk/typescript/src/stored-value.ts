@@ -59,6 +59,17 @@ export interface StoredValue extends Omit<SavedState, "mutations"> {
   evictedTakeoverCount?: number;
 }
 
+export function countTakeovers({ takeovers = [], evictedTakeoverCount = 0 }: StoredValue): number {
+  return evictedTakeoverCount + takeovers.length;
+}
+
+/** Returns an empty value with the newest takeovers of `values`, which a running owner may not have read yet. */
+export function createClearedValue(values: StoredValue[]): StoredValue {
+  const [newest] = [...values].sort((left, right) => countTakeovers(right) - countTakeovers(left));
+  const { takeovers = [], evictedTakeoverCount = 0 } = newest ?? {};
+  return { rooms: [], mutations: [], takeovers, evictedTakeoverCount };
+}
+
 /** What a running client must do once another has taken over its mutations. */
 export interface Takeover {
   /** The mutations up to this id belong to the other client. */
@@ -126,5 +137,6 @@ export function createValueFormat(key: string): ValueFormat<StoredValue> {
       const hasNewFields = value.mutations.some(({ localId, body }) => localId ?? body.failure);
       return encodeTaggedJson({ ...value, version: hasNewFields ? FORMAT_VERSION : FIRST_FORMAT_VERSION });
     },
+    createClearedValue,
   };
 }

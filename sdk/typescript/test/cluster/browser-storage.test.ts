@@ -158,6 +158,38 @@ test("a write that loses to a takeover moves its mutation out of the taken sessi
   expect((await listValues("raced")).sort()).toEqual([0, 1, 2, 3]);
 });
 
+test("a tab learns of a takeover although the key was removed before its next read", async () => {
+  const pageUrl = await serveClientPage();
+  const [oldTab, newTab] = await openTabsWithoutLocks();
+  await startClient(oldTab, pageUrl, "cleared", false);
+  await oldTab.evaluate("window.outcome = append(0).catch((error) => error.outcome), client.saveState()");
+  // As in a frozen tab, the library reads nothing new until `resume`, and its poll for a removal sees the old value.
+  await oldTab.evaluate(`new Promise((onRead) => {
+    const { getItem } = Storage.prototype;
+    const oldText = localStorage.cleared;
+    Storage.prototype.getItem = function (key) {
+      return this === localStorage ? oldText : getItem.call(this, key);
+    };
+    const resumed = new Promise((resolve) => (window.resume = resolve));
+    resumed.then(() => (Storage.prototype.getItem = getItem));
+    const readSnapshot = store.sharedKey.readSnapshot.bind(store.sharedKey);
+    store.sharedKey.readSnapshot = () => (onRead(), resumed.then(readSnapshot));
+  })`);
+  await startClient(newTab, pageUrl, "cleared", true);
+  await newTab.evaluate(`(async () => {
+    await append(1);
+    client.close();
+    await client.saveState();
+    localStorage.clear();
+    await curlew.ClientStore.open(localStorage, "cleared");
+  })()`);
+  await oldTab.waitForFunction("localStorage.length === 0");
+  const savedText = await oldTab.evaluate("resume(), client.saveState().then(() => localStorage.cleared)");
+  expect(savedText).toContain('"mutations":[]');
+  expect(await oldTab.evaluate("outcome")).toBe("unknown");
+  expect(await listValues("cleared")).toEqual([0, 1]);
+});
+
 test("a value that only localStorage has is loaded", async () => {
   const browser = await launchBrowser();
   const pageUrl = await serveClientPage();
