@@ -6,6 +6,7 @@ use curlew_client::{HttpClient, HttpError};
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::AdminRequest;
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
 
 use crate::connection::Connection;
 
@@ -30,8 +31,15 @@ impl AdminSession {
     }
 
     /// Sends `request`. A session may outlast a minted token, so each request has a new one.
-    pub async fn send<T: DeserializeOwned>(&self, request: AdminRequest) -> Result<T, HttpError> {
+    /// It runs in its own task, so it completes while the caller is blocked on a pipe or a file.
+    pub async fn send<T: DeserializeOwned + Send + 'static>(
+        &self,
+        request: AdminRequest,
+    ) -> Result<T, HttpError> {
         let token = self.connection.create_session_token(self.started_at_ms);
-        self.client.with_token(token.as_deref())?.send_admin(&request).await
+        let client = self.client.with_token(token.as_deref())?;
+        // Dropping the set cancels the request.
+        let tasks = JoinSet::from_iter([async move { client.send_admin(&request).await }]);
+        tasks.join_all().await.remove(0)
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -25,21 +26,22 @@ struct BlockingProxy {
     url: String,
     has_blocked: Arc<AtomicBool>,
     is_released: Arc<AtomicBool>,
+    closes_on_release: Arc<AtomicBool>,
 }
 
 impl BlockingProxy {
     fn start(importer: &Importer, is_blocked: fn(&[u8]) -> bool) -> Self {
         let (listener, address) =
             (TcpListener::bind("127.0.0.1:0").unwrap(), importer.cluster.nodes()[0].address());
-        let flags: [Arc<AtomicBool>; 2] = Default::default();
-        let [has_blocked, is_released] = flags.clone();
+        let flags: [Arc<AtomicBool>; 3] = Default::default();
+        let [has_blocked, is_released, closes_on_release] = flags.clone();
         let url = format!("http://{}", listener.local_addr().unwrap());
         std::thread::spawn(move || {
             for mut client in listener.incoming().flatten() {
                 let Ok(mut server) = TcpStream::connect(address) else { return };
                 let mut responses = (server.try_clone().unwrap(), client.try_clone().unwrap());
                 std::thread::spawn(move || std::io::copy(&mut responses.0, &mut responses.1));
-                let [has_blocked, is_released] = flags.clone();
+                let [has_blocked, is_released, closes_on_release] = flags.clone();
                 std::thread::spawn(move || {
                     let (mut sent, mut buffer) = (Vec::new(), [0; 1024]);
                     while let Ok(length @ 1..) = client.read(&mut buffer) {
@@ -47,6 +49,9 @@ impl BlockingProxy {
                         if is_blocked(&sent) {
                             has_blocked.store(true, Ordering::SeqCst);
                             wait_until("the proxy is released", || is_released.load(Ordering::SeqCst));
+                            if closes_on_release.load(Ordering::SeqCst) {
+                                return client.shutdown(Shutdown::Both);
+                            }
                         }
                         server.write_all(&buffer[..length])?;
                     }
@@ -54,7 +59,7 @@ impl BlockingProxy {
                 });
             }
         });
-        Self { url, has_blocked, is_released }
+        Self { url, has_blocked, is_released, closes_on_release }
     }
 
     /// Starts `command`, and waits until one of its connections is blocked.
@@ -164,6 +169,32 @@ fn an_export_can_be_repeated_after_a_signal() {
         run_successful(&mut importer.create_command_for_url(&proxy.url, &arguments));
         assert_eq!(list_files(), ["people.jsonl"]);
     }
+}
+
+#[test]
+fn an_export_waits_for_a_reader_that_pauses_for_its_timeout() {
+    const TIMEOUT_S: u64 = 5;
+    let importer = Importer::start_with_source(
+        "export const notes = table({ id: t.int(), text: t.string() }, { primaryKey: 'id' });",
+    );
+    let text = format_lines(30, |id| json!({ "id": id, "text": "x".repeat(100_000) }));
+    run_successful(&mut importer.create_import("notes", "notes.jsonl", &text));
+    // The request for the second page is in flight when the first page fills the pipe.
+    let proxy =
+        BlockingProxy::start(&importer, |sent| String::from_utf8_lossy(sent).matches("readRows").count() > 1);
+    let arguments = ["export", "notes", &format!("--timeout={TIMEOUT_S}s")];
+    let mut command = importer.create_command_for_url(&proxy.url, &arguments);
+    let mut export = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut exported_bytes = vec![0];
+    export.stdout.as_mut().unwrap().read_exact(&mut exported_bytes).unwrap();
+    // A gateway closes a connection whose response is not read for 30 s.
+    proxy.closes_on_release.store(true, Ordering::SeqCst);
+    proxy.release_connections();
+    std::thread::sleep(Duration::from_secs(TIMEOUT_S + 1));
+    let output = export.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    exported_bytes.extend(output.stdout);
+    assert!(parse_lines(&String::from_utf8(exported_bytes).unwrap()) == parse_lines(&text));
 }
 
 #[test]
