@@ -15,3 +15,6 @@ that step, keeps the check, and passes.
 | The documented migration stops at a character above U+FFFF | The example in `docs/schema.md` | Use the current example. | Passes, since the bug was in the document |
 
 The copies for the gap notice and the old disk restore plain copies of files, so they show nothing about a block device's snapshot. That can still lose the write, which is a known issue.
+
+The copies were later written again from this table, and gave the same results at 014258e. On a382b02, the copy for the forked nodes failed in 5 of 7 runs.
+Its check sees a loss only if a forked node wins one of eight elections.
