@@ -153,11 +153,18 @@ async fn run_rolldown(
 
 fn format_diagnostic(diagnostic: &BuildDiagnostic, directory: &Path) -> String {
     let options = DiagnosticOptions { cwd: directory.to_owned() };
-    let mut message = diagnostic.to_message_with(&options);
-    if matches!(diagnostic.kind(), EventKind::UnresolvedImport) {
-        message.push_str(" (check the path or install the package; Node built-in modules are not available)");
-    }
-    match diagnostic.to_diagnostic_with(&options).get_primary_location() {
+    let (title, details) = (diagnostic.to_message_with(&options), diagnostic.to_diagnostic_with(&options));
+    let message = match diagnostic.kind() {
+        EventKind::UnresolvedImport => {
+            title + " (check the path or install the package; Node built-in modules are not available)"
+        }
+        // Only the rendered diagnostic has the cause, such as an invalid package.json.
+        EventKind::ResolveError => details.convert_to_string(false),
+        // An error at the first byte has no location.
+        EventKind::JsonParseError => format!("an imported JSON file is invalid: {title}"),
+        _ => title,
+    };
+    match details.get_primary_location() {
         Some((file, line, column, _)) => format!("{file}:{line}:{}: {message}", column + 1),
         None => message,
     }

@@ -53,6 +53,12 @@ impl AliasPlugin {
     }
 }
 
+/// Returns the text after the byte-order mark of the JSON module `id`, if it has one. rolldown refuses that mark.
+fn load_json_with_byte_order_mark(id: &str) -> Option<String> {
+    let text = id.ends_with(".json").then(|| std::fs::read_to_string(id))?.ok()?;
+    text.strip_prefix('\u{feff}').map(str::to_owned)
+}
+
 impl Plugin for AliasPlugin {
     fn name(&self) -> Cow<'static, str> {
         "curlew".into()
@@ -71,8 +77,10 @@ impl Plugin for AliasPlugin {
         Ok(Some(HookResolveIdOutput::from_id(id)))
     }
 
-    async fn load(&self, _: SharedLoadPluginContext, args: &HookLoadArgs<'_>) -> HookLoadReturn {
-        if let Some(code) = load_adapted_package(args.id)? {
+    async fn load(&self, context: SharedLoadPluginContext, args: &HookLoadArgs<'_>) -> HookLoadReturn {
+        if let Some(code) = load_adapted_package(args.id)?.or_else(|| load_json_with_byte_order_mark(args.id))
+        {
+            context.add_watch_file(args.id);
             return Ok(Some(HookLoadOutput { code: code.into(), ..Default::default() }));
         }
         let module = SERVER_MODULES.iter().find(|(name, _)| self.format_embedded_id(name) == args.id);

@@ -122,3 +122,26 @@ fn an_application_gets_the_worker_or_browser_build_of_a_package() {
         assert!(code.contains(text), "{text} is missing from {code}");
     }
 }
+
+const JSON_IMPORTER: (&str, &str) =
+    ("app.ts", "import data from './data.json'; export const city = data.city;");
+
+#[test]
+fn a_json_module_may_start_with_a_byte_order_mark() {
+    let directory = write_files(&[JSON_IMPORTER, ("data.json", "\u{feff}{\"city\": \"Lisbon\"}")]);
+    let bundle = bundle_application(directory.path()).unwrap();
+    assert!(bundle.code.contains("Lisbon"));
+    assert!(bundle.input_files.iter().any(|path| path.ends_with("data.json")), "{:?}", bundle.input_files);
+}
+
+#[test]
+fn errors_name_invalid_json_as_their_cause() {
+    for (package_text, data_text, expected_part) in
+        [("{\"name\": \"a\",}", "{}", "package.json"), ("{}", "", "an imported JSON file")]
+    {
+        let directory =
+            write_files(&[JSON_IMPORTER, ("package.json", package_text), ("data.json", data_text)]);
+        let message = bundle_application(directory.path()).unwrap_err().to_string();
+        assert!(message.contains(expected_part), "{message}");
+    }
+}

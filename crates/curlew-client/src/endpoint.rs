@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use curlew_types::strip_byte_order_mark;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -132,7 +133,7 @@ fn parse_urls(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Ur
 
 fn read_roots(path: &Path) -> Result<RootCertStore, Box<dyn std::error::Error>> {
     let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_file_iter(path)? {
+    for certificate in CertificateDer::pem_slice_iter(strip_byte_order_mark(&std::fs::read(path)?)) {
         roots.add(certificate?)?;
     }
     if roots.is_empty() { Err("it holds no PEM certificate".into()) } else { Ok(roots) }

@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use curlew_types::strip_byte_order_mark;
 use parking_lot::{Mutex, RwLock};
 use rustls::ServerConfig;
 use rustls::crypto::CryptoProvider;
@@ -140,10 +141,11 @@ fn parse_pair(
     key_file: &Path,
     [chain_text, key_text]: &FileContents,
 ) -> Result<Arc<CertifiedKey>, CertificateError> {
-    let chain = CertificateDer::pem_slice_iter(chain_text).collect::<Result<Vec<_>, _>>();
+    let chain =
+        CertificateDer::pem_slice_iter(strip_byte_order_mark(chain_text)).collect::<Result<Vec<_>, _>>();
     let chain = chain.ok().filter(|chain| !chain.is_empty());
     let chain = chain.ok_or_else(|| CertificateError::InvalidChain(chain_file.to_owned()))?;
-    let key = PrivateKeyDer::from_pem_slice(key_text)
+    let key = PrivateKeyDer::from_pem_slice(strip_byte_order_mark(key_text))
         .map_err(|_| CertificateError::InvalidKey(key_file.to_owned()))?;
     CertifiedKey::from_der(chain, key, &create_provider()).map(Arc::new).map_err(|reason| {
         CertificateError::UnusablePair {

@@ -13,10 +13,9 @@ use crate::number::{parse_exact_float, to_safe_integer};
 /// `serde_json` passes a number's literal as a struct of this name, whose only field has this name too.
 pub(crate) const NUMBER_LITERAL_NAME: &str = "$serde_json::private::Number";
 
-/// Deserializes `T` from JSON `text`. A byte-order mark, which Windows editors write, is ignored.
+/// Deserializes `T` from JSON `text`. A byte-order mark is ignored.
 pub fn from_slice<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, ValueError> {
-    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-    serde_json::from_slice(text).map_err(ValueError::from_message)
+    serde_json::from_slice(crate::strip_byte_order_mark(text)).map_err(ValueError::from_message)
 }
 
 /// Converts a JSON number. An integer literal is refused if neither an `i64` nor a float holds it, and a

@@ -27,3 +27,8 @@ pub use payload::Payload;
 pub use schema::*;
 pub use secret::{ClusterSecret, SecretError};
 pub use table::*;
+
+/// Returns `text` without a leading UTF-8 byte-order mark, which Windows editors write.
+pub fn strip_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}

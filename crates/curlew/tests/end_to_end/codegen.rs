@@ -37,3 +37,16 @@ fn a_change_has_the_row_type_only_if_no_view_can_be_published() {
         }
     }
 }
+
+#[test]
+fn check_accepts_crlf_line_endings() {
+    let directory = tempfile::tempdir().unwrap();
+    let output_path = directory.path().join("api.ts");
+    let mut command = Command::new(BINARY);
+    run_successful(command.args(["codegen", FIXTURE_DIRECTORY, "--output"]).arg(&output_path));
+    let code = std::fs::read_to_string(&output_path).unwrap().replace('\n', "\r\n");
+    std::fs::write(&output_path, &code).unwrap();
+    run_successful(command.arg("--check"));
+    std::fs::write(&output_path, code + "export {};\r\n").unwrap();
+    assert_contains(run_failing(&mut command), "is out of date");
+}

@@ -63,3 +63,19 @@ fn a_certificate_is_reloaded_when_its_files_change_and_on_sighup() {
         node.read_log_tail().matches("reloaded the TLS certificate").count() == 2
     });
 }
+
+#[test]
+fn pem_files_may_start_with_a_byte_order_mark() {
+    let cluster = start_tls_cluster();
+    let (files, directory) = (cluster.tls_files().unwrap(), TempDir::new().unwrap());
+    let renewed = TlsFiles::generate(directory.path()).unwrap();
+    for (source, target) in
+        [(&renewed.certificate_file, &files.certificate_file), (&renewed.key_file, &files.key_file)]
+    {
+        fs::write(target, format!("\u{feff}{}", fs::read_to_string(source).unwrap())).unwrap();
+    }
+    let url = cluster.nodes()[0].url();
+    let mut status =
+        create_client_command(&cluster, &url, &files.certificate_file, &["status", "--timeout=1s"]);
+    wait_until("the new certificate is served and trusted", || status.output().unwrap().status.success());
+}

@@ -65,7 +65,8 @@ pub fn run(Options { app_directory, output, codec, check }: Options) -> anyhow::
     let application = read_application(&app_directory)?;
     let code = generate_code(&application, &output, codec)?;
     if check {
-        let is_current = read_previous_output(&output)?.is_some_and(|text| text == code);
+        // A checkout may have converted the line endings to CRLF.
+        let is_current = read_previous_output(&output)?.is_some_and(|text| text.lines().eq(code.lines()));
         ensure!(is_current, "{} is out of date; run the command without --check", output.display());
         return Ok(());
     }
