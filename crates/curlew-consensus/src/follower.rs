@@ -10,7 +10,6 @@ use crate::consensus::Consensus;
 use crate::log::is_valid_entry;
 use crate::membership::{LogPosition, RaftId};
 use crate::message::{Condition, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, WireEntry};
-use crate::status::compute_proof_time;
 
 impl Consensus {
     /// Handles a message that only a leader sends. `term` is at least this node's term.
@@ -86,7 +85,6 @@ impl Consensus {
         let max_proof_age = Duration::from_millis(2 * MAJORITY_TIMEOUT_MS);
         let probed_at =
             proof_at.filter(|at| self.now < *at + max_proof_age).and_then(|_| self.find_probed_majority());
-        let probed_at = probed_at.map(|at| compute_proof_time(at, self.election.leader_round_trip, self.now));
         self.majority_proof_at = self.majority_proof_at.max(proof_at).max(probed_at);
 
         let is_missing_entries = match heartbeat.position {

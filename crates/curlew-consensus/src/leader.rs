@@ -14,7 +14,6 @@ use crate::membership::RaftId;
 use crate::message::{BootId, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender};
 use crate::reads::PendingRead;
 use crate::replication::{AppendState, Replication};
-use crate::status::compute_proof_time;
 use crate::sync_quorum::SyncQuorum;
 
 /// The bytes that are not yet committed and locally durable, at which proposals are refused.
@@ -239,16 +238,7 @@ impl Consensus {
         if round > leadership.confirmed_round {
             leadership.confirmed_round = round;
             if !self.membership.is_forming() {
-                // The usual round trip, so that one late answer gets no allowance.
-                let confirmers =
-                    leadership.followers.values().filter(|follower| follower.answered_round == round);
-                let round_trip_us = confirmers.map(|follower| follower.round_trip_us).max().unwrap_or(0);
-                let proof_at = compute_proof_time(
-                    Duration::from_micros(round),
-                    Duration::from_micros(round_trip_us),
-                    self.now,
-                );
-                self.majority_proof_at = self.majority_proof_at.max(Some(proof_at));
+                self.majority_proof_at = self.majority_proof_at.max(Some(Duration::from_micros(round)));
             }
         }
     }

@@ -12,18 +12,6 @@ use crate::api::{AdminError, Status};
 use crate::consensus::Consensus;
 use crate::message::Condition;
 
-/// The time between two proofs of a majority at the longest heartbeat interval, with a margin.
-const PROOF_RENEWAL_DURATION: Duration = Duration::from_millis(250);
-
-/// Returns the time of a proof of a majority that was requested at `sent_at`, and arrives at `now`. On a link of
-/// `round_trip`, it is later by what the proof needs to last until the next one. It never lasts longer than
-/// `MAJORITY_TIMEOUT_MS` after its arrival.
-pub(crate) fn compute_proof_time(sent_at: Duration, round_trip: Duration, now: Duration) -> Duration {
-    let timeout = Duration::from_millis(MAJORITY_TIMEOUT_MS);
-    let allowance = (round_trip.min(timeout) + PROOF_RENEWAL_DURATION).saturating_sub(timeout);
-    sent_at + allowance.min(now.saturating_sub(sent_at))
-}
-
 impl Consensus {
     /// Returns the state as of the latest input. It does not allocate while the node is ready.
     pub fn get_status(&self) -> Status {
