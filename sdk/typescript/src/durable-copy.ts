@@ -78,6 +78,10 @@ export class DurableCopy {
     if (!this.pollTimer.isRunning) this.pollTimer.start(REMOVAL_POLL_MS, () => this.pollKeys());
   }
 
+  isWatching(key: string): boolean {
+    return this.watchedKeys.has(key);
+  }
+
   async readText(key: string): Promise<string | undefined> {
     await this.deleteIfRemoved(key);
     return this.runTransaction("readonly", (store) => store.get(key));

@@ -86,6 +86,7 @@ export class Persistence {
     private readonly options: PersistenceOptions,
     private readonly listener: PersistenceListener,
   ) {
+    options.store.reserveIds((minimumId) => listener.allocateId(minimumId));
     this.pollTimer.start(0, () => this.pollStore());
   }
 
@@ -142,7 +143,7 @@ export class Persistence {
       if (!this.isWriting) this.writeState();
       return finalWrite;
     });
-    this.options.store.releaseState(this.finalWrite);
+    this.options.store.releaseState(this.finalWrite, this.listener.allocateId(0));
   }
 
   /**

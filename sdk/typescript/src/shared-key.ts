@@ -36,6 +36,8 @@ interface LocalState {
   runningOwners: Set<string>;
   /** The last writes of the clients that are closing. They never reject. */
   finalWrites: Set<Promise<void>>;
+  /** At least the last request id of each client that has closed. It increases with each. */
+  closedIdBound: number;
   durableCopy: DurableCopy | undefined;
 }
 
@@ -77,6 +79,7 @@ export class SharedKey<Value extends { revision?: number }> {
       lastUpdate: Promise.resolve(),
       runningOwners: new Set(),
       finalWrites: new Set(),
+      closedIdBound: 0,
       durableCopy: DurableCopy.createFor(storage),
     };
     localStates.set(storage, this.localState);
@@ -105,9 +108,17 @@ export class SharedKey<Value extends { revision?: number }> {
     return [...this.localState.runningOwners, ...lockHolders.filter((owner) => !leftOwners.includes(owner))];
   }
 
-  /** Makes `waitForFinalWrites` of this process wait for `finalWrite`, which must not reject. */
-  addFinalWrite(finalWrite: Promise<void>): void {
-    const { finalWrites } = this.localState;
+  get closedIdBound(): number {
+    return this.localState.closedIdBound;
+  }
+
+  /**
+   * Makes `waitForFinalWrites` of this process wait for `finalWrite`, which must not reject. `lastId` is the last
+   * request id of its client.
+   */
+  addFinalWrite(finalWrite: Promise<void>, lastId: number): void {
+    const { finalWrites, closedIdBound } = this.localState;
+    this.localState.closedIdBound = Math.max(closedIdBound + 1, lastId);
     finalWrites.add(finalWrite);
     finalWrite.then(() => finalWrites.delete(finalWrite));
   }
@@ -175,6 +186,13 @@ export class SharedKey<Value extends { revision?: number }> {
   private async writeValue(value: Value, snapshot: Snapshot<Value>): Promise<boolean> {
     const { durableCopy } = this.localState;
     const text = this.format.stringify(value);
+    if (durableCopy && snapshot.text === undefined && !durableCopy.isWatching(this.key)) {
+      // Only the removal of a key that `localStorage` has can be detected, and `text` may exceed its quota.
+      const revision = snapshot.value.revision ?? REVISIONS_PER_REMOVAL;
+      const placeholder = this.format.stringify({ ...this.format.parse(undefined), revision });
+      await this.storage.setItem(this.key, placeholder);
+      this.watchKey(placeholder);
+    }
     if (durableCopy && !(await durableCopy.replaceText(this.key, snapshot.durableText, text))) return false;
     try {
       await this.storage.setItem(this.key, text);

@@ -24,6 +24,8 @@ import {
 const MAX_TAKEOVER_COUNT = 64;
 /** Without locks, how long after a write another process's concurrent update may still overwrite it. */
 const VERIFICATION_DELAY_MS = 50;
+/** The local ids for the mutations of clients that close between a store's `open` and the start of its client. */
+const RESERVED_ID_COUNT = 65_536;
 
 type Subject = SavedState["subject"];
 
@@ -57,6 +59,15 @@ export function planAdoptions(orphans: StoredMutation[], allocateId: IdAllocator
     mutations: orphans.filter((mutation) => mutation.owner === owner),
     localIds: localIds.filter((_, index) => orphans[index]?.owner === owner),
   }));
+}
+
+/** As `planAdoptions`, with the lowest local ids above `lastUsedId`. */
+function planAdoptionsAfter(orphans: StoredMutation[], lastUsedId: number): Adoption[] {
+  let lastId = lastUsedId;
+  return planAdoptions(orphans, (minimumId) => {
+    lastId = Math.max(lastId + 1, minimumId);
+    return lastId;
+  });
 }
 
 /** Returns `mutations` with `ownMutations` for those of `owner`. Each keeps its position, and new ones are appended. */
@@ -94,6 +105,9 @@ export class ClientStore<AppState = unknown> {
   private seenTakeoverCount = 0;
   /** The owners at the time of `open`. Without global locks, they are presumed to have crashed. */
   private earlierOwners = new Set<string | undefined>();
+  private readonly closedIdBoundAtOpen: number;
+  /** Set by `reserveIds`, until a write has succeeded. `adoptions` is planned once, since a failed write may take effect. */
+  private reservation: { lastId: number; finalWrites: Promise<void>; adoptions?: Adoption[] } | undefined;
   /** For the client only. The latest takeover of its mutations that a write has found. */
   takeover: Takeover | undefined;
 
@@ -104,6 +118,7 @@ export class ClientStore<AppState = unknown> {
     this.unclaimedStores = unclaimedStoresByStorage.get(storage) ?? new Map();
     unclaimedStoresByStorage.set(storage, this.unclaimedStores);
     this.sharedKey = new SharedKey(storage, key, createValueFormat(key));
+    this.closedIdBoundAtOpen = this.sharedKey.closedIdBound;
   }
 
   /** Use a different `key` for each user. Rejects if the value cannot be read or written. */
@@ -145,11 +160,25 @@ export class ClientStore<AppState = unknown> {
     return this.loadedState;
   }
 
-  /** For the client only. Lets other clients take over its mutations once `finalWrite` has ended. */
-  releaseState(finalWrite: Promise<void>): void {
+  /**
+   * For the client only, before its first request. If a client of this process has closed since `open`, the first
+   * write takes its mutations over, under ids below those of this client's own.
+   */
+  reserveIds(allocateId: IdAllocator): void {
+    const { closedIdBound } = this.sharedKey;
+    if (closedIdBound === this.closedIdBoundAtOpen) return;
+    const lastId = allocateId(Math.max(closedIdBound, this.lastWrittenId) + RESERVED_ID_COUNT);
+    this.reservation = { lastId, finalWrites: this.sharedKey.waitForFinalWrites() };
+  }
+
+  /** For the client only, whose last request id is `lastId`. Lets others take over its mutations after `finalWrite`. */
+  releaseState(finalWrite: Promise<void>, lastId: number): void {
     const release = async () => (await this.registration)?.();
     // A failure of the write or of the registration is reported by the write.
-    this.sharedKey.addFinalWrite(finalWrite.then(release, release).catch(() => {}));
+    this.sharedKey.addFinalWrite(
+      finalWrite.then(release, release).catch(() => {}),
+      lastId,
+    );
   }
 
   /**
@@ -159,9 +188,10 @@ export class ClientStore<AppState = unknown> {
   async writeState(
     savedState: SavedState,
     isReleased: boolean,
-    adoptions: Adoption[],
+    polledAdoptions: Adoption[],
   ): Promise<SavedMutation[]> {
     await this.registration;
+    const adoptions = [...(await this.planReservedAdoptions(savedState.subject)), ...polledAdoptions];
     const { mutations, ...state } = savedState;
     const { owner } = this;
     let isShared = false;
@@ -187,8 +217,9 @@ export class ClientStore<AppState = unknown> {
     });
     if (isShared && !this.sharedKey.hasGlobalLocks) {
       await sleep(VERIFICATION_DELAY_MS);
-      if (await this.isOutdated()) return this.writeState(savedState, isReleased, adoptions);
+      if (await this.isOutdated()) return this.writeState(savedState, isReleased, polledAdoptions);
     }
+    this.reservation = undefined;
     return this.claimMutations(adoptedMutations, adoptions);
   }
 
@@ -199,7 +230,7 @@ export class ClientStore<AppState = unknown> {
   }
 
   /** For the client only. Returns the mutations of `subject` whose owners have ended. */
-  async listOrphans(subject: string | null): Promise<StoredMutation[]> {
+  async listOrphans(subject: Subject): Promise<StoredMutation[]> {
     return this.findOrphans(await this.sharedKey.readValue(), subject);
   }
 
@@ -212,11 +243,7 @@ export class ClientStore<AppState = unknown> {
       this.seenTakeoverCount = countTakeovers(oldValue);
       const owned = [oldValue, ...oldValue.mutations].find(({ subject }) => subject !== undefined);
       const orphans = await this.findOrphans(oldValue, owned?.subject);
-      let lastId = 0;
-      adoptions = planAdoptions(orphans, (minimumId) => {
-        lastId = Math.max(lastId + 1, minimumId);
-        return lastId;
-      });
+      adoptions = planAdoptionsAfter(orphans, 0);
       const value = this.applyAdoptions(oldValue, adoptions);
       const mutations = value.mutations.filter(({ owner }) => owner === this.owner);
       this.recordWrite(mutations);
@@ -224,6 +251,15 @@ export class ClientStore<AppState = unknown> {
       return orphans.length > 0 ? value : undefined;
     });
     this.loadedState.mutations = this.claimMutations(this.loadedState.mutations, adoptions);
+  }
+
+  /** Leaves the mutations to the client's poll if they do not fit the reserved ids. */
+  private async planReservedAdoptions(subject: Subject): Promise<Adoption[]> {
+    const { reservation } = this;
+    if (reservation === undefined) return [];
+    await reservation.finalWrites;
+    reservation.adoptions ??= planAdoptionsAfter(await this.listOrphans(subject), this.lastWrittenId);
+    return reservation.adoptions.filter(({ localIds }) => localIds.every((id) => id <= reservation.lastId));
   }
 
   /** Becomes the owner of the mutations that `laterStore`, which may never get a client, took over when it was opened. */

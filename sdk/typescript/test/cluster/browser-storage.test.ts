@@ -262,6 +262,34 @@ test("a removed value of a library without the durable copy does not replace a l
   expect(await listValues("legacy")).toEqual([0, 1]);
 });
 
+test.for([
+  [0, "QuotaExceededError"],
+  [100, "saved"],
+] as const)(
+  "clearing a localStorage with %i free characters removes the state",
+  async ([freeLength, result]) => {
+    const key = `full${freeLength}`;
+    const page = await (await launchBrowser()).newPage();
+    const pageUrl = await serveClientPage();
+    await page.goto(pageUrl);
+    await page.evaluate(`
+    localStorage.filler = "";
+    for (let length = 2 ** 23; length > 0; length >>= 1)
+      try { localStorage.filler += "x".repeat(length); } catch {}
+    void (localStorage.filler = localStorage.filler.slice(${freeLength}));`);
+    await startClient(page, pageUrl, key, false);
+    const save = `(async () => { ${SAVE_AND_CLOSE} })().then(() => "saved", (error) => error.name)`;
+    const saveResult = await page.evaluate(save);
+    await page.evaluate(
+      `localStorage.clear(), curlew.ClientStore.open(localStorage, "${key}").then(() => {})`,
+    );
+    await startClient(page, pageUrl, key, true);
+    await page.evaluate("append(1)");
+    expect(await listValues(key)).toEqual([1]);
+    expect(saveResult).toBe(result);
+  },
+);
+
 test.fails("known issue: a key that a page without the library removes from localStorage is empty", async () => {
   const page = await (await launchBrowser()).newPage();
   const pageUrl = await serveClientPage();

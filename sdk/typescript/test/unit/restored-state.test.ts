@@ -385,6 +385,47 @@ test.for([0, 1, 2])("store %i of three gives the saved mutations to the first cl
   }
 });
 
+test.for([
+  [0, "at once"],
+  [0, "after a write"],
+  [1, "at once"],
+  [1, "after a write"],
+] as const)(
+  "the mutations of the client of store %i of two go first if it closes %s",
+  async ([index, time]) => {
+    const storage = new TestStorage();
+    await saveAndClose(await startAnn(storage), "saved");
+    const stores = await Promise.all([0, 1].map(() => ClientStore.open(storage, "key")));
+    const { client } = startAnnWithStore(stores[index] as ClientStore);
+    settleCall(client.mutate("closed"));
+    if (time === "after a write") await vi.advanceTimersByTimeAsync(100);
+    client.close();
+    if (time === "after a write") await vi.advanceTimersByTimeAsync(100);
+    const harness = startAnnWithStore(stores[1 - index] as ClientStore);
+    settleCall(harness.client.mutate("own"));
+    expect(await commitNames(harness)).toEqual(["saved", "closed", "own"]);
+    await vi.advanceTimersByTimeAsync(2 * POLL_MS);
+    expect(storage.text).toContain('"mutations":[]');
+  },
+);
+
+test.for(["succeeds", "fails"])(
+  "the mutations of a client that ran during open go first if the first write %s",
+  async (result) => {
+    const storage = new TestStorage();
+    const earlierHarness = await startAnn(storage);
+    const persistence = { store: await ClientStore.open(storage, "key") };
+    await saveAndClose(earlierHarness, "saved");
+    storage.isFailing = result === "fails";
+    const harness = new Harness({ token: createToken("ann"), persistence, onListenerError: () => {} });
+    settleCall(harness.client.mutate("own"));
+    await vi.advanceTimersByTimeAsync(10);
+    storage.isFailing = false;
+    await vi.advanceTimersByTimeAsync(2 * POLL_MS);
+    expect(await commitNames(harness)).toEqual(["saved", "own"]);
+  },
+);
+
 test("a client recovers the mutations that a store without a client was taking over at its start", async () => {
   const storage = new TestStorage();
   await saveAndClose(await startAnn(storage), "saved");
