@@ -6,11 +6,23 @@
 
 **Cause.** The client's task queued thousands of events in one poll, while tokio's budget let the reader take 128 in one of its own. A Python reader empties its queue in each turn, and TypeScript has no queue.
 
-**Open.** The fix below was undone. An independent model tester of the clients suspected that a slow reader would block the client's task, and a run on three nodes confirmed it: with 1 ms of work for each of 200,000 events on a current-thread runtime, replies took up to 18.6 s, against 0.4 s without the fix. A removal is explicit and affects one subscription, so it is the lesser bug. A time limit on the yields has not been tried.
+**Fix.** When a queue is full, the client's task waits until half of it is free. All such waits share 200 ms for each second of other work. A queue that is still full ends its subscription, as before.
 
-**Undone fix.** At a record's end, the task yields while the queue is at least half full and the reader keeps taking items. It continues after three yields without a read, so a reader that awaits a reply still gets it.
-Waiting with a timeout instead would let a slow reader delay every reply of the connection.
+**Failed attempts.**
 
-**Cost.** Three yields for each record while a stalled reader's queue is half full. A reader that is slower than a backlog for longer than the queue lasts can still be removed, as documented.
+- The task yielded while a queue was half full and its reader made progress. A slow reader then throttled the connection: with 1 ms of work for each of 200,000 events on a current-thread runtime,
+  replies took up to 18.6 s, against 0.4 s. An independent model tester suspected it, and the fix was undone.
+- The same yields with a time limit. On a loaded multi-thread runtime, three yields passed before the reader's thread ran.
 
-**Test.** `reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue` in `crates/curlew-client/tests/network/websocket.rs`, which is expected to fail.
+Three nodes, a resume into 200,000 events, `max_buffered_items` of 8,192, and debug builds. With the default of 65,536, this load removed no fast reader even without a fix.
+
+| Fast readers that got every event | Current-thread runtime | Four threads |
+|---|---|---|
+| No fix | 0 of 3 | 0 of 3 |
+| Yields with a time limit | 3 of 3 | 0 of 3 |
+| The fix | 3 of 3 | 3 of 3 |
+
+**Cost.** Replies wait up to 200 ms before a removal. In that setup, a reader with 1 ms of work for each event was removed, and the slowest reply took 0.6 s.
+
+**Tests.** `reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue` and `slow_reader_is_removed_and_does_not_throttle_the_connection`, in `crates/curlew-client/tests/network/websocket.rs`.
+The first fails without the fix, and the second with the first attempt.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use curlew_protocol::frame::JoinQuery;
 use curlew_types::{CallError, Cursor, Payload, RoomAddress, SystemCode};
@@ -13,6 +14,10 @@ use crate::endpoint::Endpoints;
 use crate::sans_io::{
     ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions, SubscriptionItem,
 };
+
+/// The time in each `READER_WAIT_PERIOD` for which the client's task may wait for readers, and so delay replies.
+const MAX_READER_WAIT: Duration = Duration::from_millis(200);
+const READER_WAIT_PERIOD: Duration = Duration::from_secs(1);
 
 /// The settings of a [`Client`].
 #[derive(Clone)]
@@ -77,6 +82,7 @@ impl Client {
             calls: HashMap::new(),
             joins: HashMap::new(),
             subscriptions: HashMap::new(),
+            reader_wait_budget: ReaderWaitBudget::default(),
         };
         tokio::spawn(task.run(request_receiver, leave_receiver));
         Self { requests, leaves, state }
@@ -221,6 +227,28 @@ struct SubscriptionSender {
     rooms: Vec<RoomAddress>,
 }
 
+/// Lets a fast reader keep up with a backlog, while a slow one cannot throttle the connection.
+#[derive(Default)]
+struct ReaderWaitBudget {
+    spent: Duration,
+    /// `spent` extends the period, so that a reader that blocks the thread does not renew the budget.
+    period_end: Option<Instant>,
+}
+
+impl ReaderWaitBudget {
+    /// Waits until half of `items` is free, or the budget is spent. One poll of the client's task can queue
+    /// thousands of events, while tokio limits the reader to 128 in one of its own.
+    async fn wait_for_reader(&mut self, items: &mpsc::Sender<SubscriptionItem>) {
+        let start = Instant::now();
+        if self.period_end.is_none_or(|period_end| start >= period_end + self.spent) {
+            *self = Self { spent: Duration::ZERO, period_end: Some(start + READER_WAIT_PERIOD) };
+        }
+        let Some(remaining) = MAX_READER_WAIT.checked_sub(self.spent) else { return };
+        drop(tokio::time::timeout(remaining, items.reserve_many(items.max_capacity().div_ceil(2))).await);
+        self.spent += start.elapsed();
+    }
+}
+
 /// A failed send to a handle means that the application dropped it, so those errors are ignored.
 struct ClientTask {
     driver: Driver,
@@ -229,6 +257,7 @@ struct ClientTask {
     calls: HashMap<RequestId, oneshot::Sender<Reply>>,
     joins: HashMap<RequestId, (Vec<RoomAddress>, PendingJoin)>,
     subscriptions: HashMap<RequestId, SubscriptionSender>,
+    reader_wait_budget: ReaderWaitBudget,
 }
 
 impl ClientTask {
@@ -251,7 +280,15 @@ impl ClientTask {
                     self.subscriptions.remove(&id);
                     self.driver.core_mut().leave(id);
                 }
-                notification = self.driver.next_notification() => self.handle_notification(notification),
+                notification = self.driver.next_notification() => {
+                    if let Notification::Item { id, .. } = &notification
+                        && let Some(sender) = self.subscriptions.get(id)
+                        && sender.items.capacity() == 0
+                    {
+                        self.reader_wait_budget.wait_for_reader(&sender.items).await;
+                    }
+                    self.handle_notification(notification);
+                }
             }
         }
     }

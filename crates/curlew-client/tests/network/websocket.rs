@@ -1,6 +1,7 @@
 //! `Client` against a scripted WebSocket server.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem};
 use curlew_protocol::Encoding;
@@ -127,11 +128,16 @@ async fn unread_subscription_ends_with_overloaded_and_blocks_no_reply() {
     assert_eq!(subscription.next_item().await, None);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: the subscription ended")]
-async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
-    const RECORD_COUNT: u64 = 40;
-    const EVENTS_PER_RECORD: u32 = 300;
+const BACKLOG_RECORD_COUNT: u64 = 40;
+const EVENTS_PER_RECORD: u32 = 300;
+
+fn list_backlog_positions() -> impl Iterator<Item = (Seq, u32)> {
+    (2..2 + BACKLOG_RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)))
+}
+
+/// Sends a backlog of 12 times `max_buffered_items` to a reader that blocks its thread for `time_per_event`.
+/// Returns whether it got every event.
+async fn read_backlog(time_per_event: Duration) -> bool {
     let (client, listener) =
         start_client(ClientOptions { max_buffered_items: 1_000, ..Default::default() }).await;
     let subscription = client.join(vec!["a".into()], None);
@@ -140,23 +146,41 @@ async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
     peer.send_frame(ServerFrame::Joined { id, result: None, field_types: None, seq: SEQ, cursor: CURSOR })
         .await;
     let mut subscription = subscription.await.unwrap();
-    let positions =
-        || (2..2 + RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)));
     let reader = tokio::spawn(async move {
-        for (seq, index) in positions() {
-            let Some(SubscriptionItem::Event(event)) = subscription.next_item().await else {
-                panic!("known issue: the subscription ended before event {index} of record {seq}")
-            };
+        for (seq, index) in list_backlog_positions() {
+            let Some(SubscriptionItem::Event(event)) = subscription.next_item().await else { return false };
             assert_eq!(
                 (event.cursor.position.seq, event.is_record_end),
                 (seq, index == EVENTS_PER_RECORD - 1)
             );
+            std::thread::sleep(time_per_event);
         }
+        true
     });
-    let items =
-        positions().map(|(seq, index)| EventItem(seq, index, "changed".into(), Payload::NULL)).collect();
+    let items = list_backlog_positions()
+        .map(|(seq, index)| EventItem(seq, index, "changed".into(), Payload::NULL))
+        .collect();
     peer.send_frame(ServerFrame::Events { room: "a".into(), items, partial: false }).await;
-    reader.await.unwrap();
+    reader.await.unwrap()
+}
+
+#[tokio::test]
+async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
+    // A stall of this thread for the client's `MAX_READER_WAIT` makes the reader a slow one, so such a run is repeated.
+    const MAX_READER_WAIT: Duration = Duration::from_millis(200);
+    for _ in 0..10 {
+        let start = Instant::now();
+        if read_backlog(Duration::ZERO).await {
+            return;
+        }
+        assert!(start.elapsed() >= MAX_READER_WAIT, "the subscription ended without a stall");
+    }
+    panic!("the subscription ended in every run");
+}
+
+#[tokio::test]
+async fn slow_reader_is_removed_and_does_not_throttle_the_connection() {
+    assert!(!read_backlog(Duration::from_millis(1)).await, "the client waited for the reader");
 }
 
 #[tokio::test]
