@@ -295,14 +295,19 @@ impl Consensus {
         }
     }
 
-    /// Returns whether all of `--peers` answer, and no node has lately answered with data of the known cluster.
+    /// Returns whether all of `--peers` answer, and only removed nodes have lately answered with data of the known cluster.
     pub(crate) fn is_cluster_gone(&self) -> bool {
         let is_answering = |name: &NodeName| {
             *name == self.config.name || self.get_recent_views().any(|(other, _)| other == name)
         };
         let mut views = self.peers.get_views_since(self.now.saturating_sub(NON_MEMBER_TIMEOUT));
         self.config.peers.keys().all(is_answering)
-            && views.all(|(_, view)| view.report.condition == Condition::Empty || self.is_foreign(view))
+            && views.all(|(name, view)| {
+                view.report.condition == Condition::Empty
+                    || self.is_foreign(view)
+                    || (self.newest_membership.removed_names.contains(name)
+                        && !view.report.condition.has_valid_id())
+            })
     }
 
     pub(crate) fn get_recent_views(&self) -> impl Iterator<Item = (&NodeName, &View)> {

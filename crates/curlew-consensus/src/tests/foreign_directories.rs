@@ -196,3 +196,23 @@ fn restore_ignores_members_outside_its_peers_once_their_cluster_has_been_silent(
     assert_eq!(cluster.get_status(0).role, Role::Uninitialized);
     assert_eq!(restore(&mut cluster), Ok(()));
 }
+
+#[test]
+fn restore_ignores_a_removed_node_that_still_runs() {
+    let mut cluster = Cluster::start(3, 1);
+    assert_eq!(remove_member(&mut cluster, 0, 2), Ok(()));
+    assert!(cluster.run_until(seconds(5), |cluster| cluster.get_status(2).is_removed));
+    cluster.kill(1);
+    cluster.nodes[0].peers.retain(|name, _| *name == get_name(0));
+    wipe(&mut cluster, 0);
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.get_status(0).role, Role::Uninitialized);
+    // The first call asks the removed node for a new report.
+    for expected in [Err(AdminError::Discovering), Ok(())] {
+        assert_eq!(
+            cluster.call(0, |consensus, now| consensus.begin_restore(now, Term(1)).map(drop)),
+            Some(expected)
+        );
+        cluster.run_for(seconds(1));
+    }
+}
