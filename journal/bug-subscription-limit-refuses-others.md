@@ -14,3 +14,6 @@ has memory for, which one user can then join. The link protocol changed.
 
 **Tests.** In `security::link_memory`: `a_caller_with_many_connections_and_large_keys_gets_no_other_join_refused`, and `subscriptions_stay_within_the_memory_limit_on_an_open_link`, which is expected to fail.
 The failover has no test of its own, because the protocol has no refusal left.
+
+**A limit for each caller alone,** which each gateway derives from the smallest node's memory, was considered and not built. It would have to count small connections, and all visitors without a token behind a proxy are one caller,
+so one of them would get the others refused. It would also refuse services that hold many rooms under one subject, and one user could still multiply it by the number of gateways.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
-use curlew_protocol::http::{CallResponse, ClockReading, SENT_TIME_HEADER, SentTimeRefusal};
+use curlew_protocol::http::{
+    CallResponse, ClockReading, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER,
+};
 use curlew_protocol::link::NodeStatus;
 use curlew_types::limits::{CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{CallError, Cursor, ErrorOutcome, Payload, SystemCode};
@@ -106,6 +108,8 @@ struct Request<'a> {
     attempt_timeout: Duration,
     /// Whether it may be sent again after an attempt whose effect is unknown.
     is_idempotent: bool,
+    /// A time at which the call had no outcome. It is unknown for a key that the caller may have sent before.
+    undecided_at: Option<ClockReading>,
 }
 
 impl Request<'_> {
@@ -206,6 +210,11 @@ impl HttpClient {
             body: body.into(),
             attempt_timeout: CALL_ATTEMPT_TIMEOUT,
             is_idempotent: true,
+            undecided_at: self
+                .retry_start
+                .as_deref()
+                .copied()
+                .or_else(|| options.idempotency_key.is_none().then(ClockReading::now)),
         };
         let response = self.send_with_retries(&request).await.and_then(|response| match response {
             Response::Success(body) => {
@@ -250,6 +259,7 @@ impl HttpClient {
             body: serde_json::to_vec(request).expect("an admin request is valid JSON").into(),
             attempt_timeout,
             is_idempotent: is_short_read || matches!(request, AdminRequest::Verify {}),
+            undecided_at: None,
         };
         let response = self.send_with_retries(&request).await?;
         decode_response(self.get_current_url(), response)
@@ -279,6 +289,7 @@ impl HttpClient {
             body: bytes::Bytes::new(),
             attempt_timeout: STATUS_TIMEOUT,
             is_idempotent: true,
+            undecided_at: None,
         };
         let response =
             self.send_attempt(index, &request, ClockReading::now(), request.attempt_timeout).await?;
@@ -413,6 +424,11 @@ impl HttpClient {
             .header(SENT_TIME_HEADER, sent_ms)
             .header(CONTENT_TYPE, "application/json")
             .body(request.body.clone());
+        // Only a deploy is that large.
+        if let Some(undecided_at) = request.undecided_at.filter(|_| request.body.len() > MAX_REQUEST_BYTES) {
+            let upload_time = MAX_TIMEOUT.saturating_sub(sent_at.duration_since(undecided_at));
+            builder = builder.header(UPLOAD_TIME_HEADER, upload_time.as_millis() as u64);
+        }
         if let Some(authorization) = &*self.authorization.read().expect("no holder of the lock panics") {
             builder = builder.header(AUTHORIZATION, authorization);
         }

@@ -20,7 +20,7 @@ use crate::validation::{
     check_limit, create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
     validate_session_call,
 };
-use crate::verifier::MAX_ACTIVATION_DELAY;
+use crate::verifier::{MAX_ACTIVATION_DELAY, create_removed_key_error};
 
 /// A JSON number of 3 bytes becomes 9 in MessagePack.
 const MAX_ARGUMENT_BYTES: usize = 3 * MAX_REQUEST_BYTES;
@@ -117,13 +117,20 @@ fn refuse_admin(identity: Identity) -> Result<Identity, CallError> {
     if identity.auth.is_admin() { Err(create_admin_error()) } else { Ok(identity) }
 }
 
+/// A gateway forwards only tokens that a node has accepted, so one that is now invalid has lost its key. Clients
+/// fetch another token and repeat a request only after `token_expired`.
+fn report_removed_key(error: CallError) -> CallError {
+    if error.system_code() == Some(SystemCode::InvalidToken) { create_removed_key_error() } else { error }
+}
+
 fn restore_auth(tokens: &TokenVerifier, auth: &mut Arc<Auth>, now_ms: u64) -> Result<(), CallError> {
     *auth = if auth.subject.is_some() {
         let claims: DelegatedClaims = auth
             .claims
             .to_value()
             .map_err(|_| create_invalid_token_error("the gateway did not forward it"))?;
-        let identity = refuse_admin(tokens.verify_within(&claims.token, now_ms, MAX_KEY_FETCH_WAIT)?)?;
+        let result = tokens.verify_within(&claims.token, now_ms, MAX_KEY_FETCH_WAIT);
+        let identity = refuse_admin(result.map_err(report_removed_key)?)?;
         // The gateway has waited for the issue time by its own estimate of the cluster time.
         tokens.get_activation_delay(&identity, now_ms, MAX_ACTIVATION_DELAY)?;
         identity.auth

@@ -80,6 +80,10 @@ impl VerifierState {
     }
 }
 
+pub(crate) fn create_removed_key_error() -> CallError {
+    CallError::system(SystemCode::TokenExpired, "the key that signed the token was removed")
+}
+
 impl TokenVerifier {
     /// Creates a verifier.
     ///
@@ -209,7 +213,7 @@ impl TokenVerifier {
         {
             return Ok(());
         }
-        Err(CallError::system(SystemCode::TokenExpired, "the key that signed the token was removed"))
+        Err(create_removed_key_error())
     }
 
     /// Returns a number that grows whenever a key may have been removed.

@@ -10,6 +10,10 @@ use crate::frame::ErrorBody;
 /// The optional header with an attempt's send time, in Unix milliseconds on the gateway's clock.
 pub const SENT_TIME_HEADER: &str = "Curlew-Sent-Ms";
 
+/// The optional header that gives the body of an attempt with a [`SENT_TIME_HEADER`] further milliseconds to arrive.
+/// It is at most the time for which the caller could still retry, so the attempt runs no later than a retry could.
+pub const UPLOAD_TIME_HEADER: &str = "Curlew-Upload-Ms";
+
 /// The `data` of the `unavailable` error that refuses a [`SENT_TIME_HEADER`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]

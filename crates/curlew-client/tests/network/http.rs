@@ -193,6 +193,26 @@ async fn client_whose_clocks_stood_still_does_not_retry() {
 }
 
 #[tokio::test]
+async fn large_deploy_may_spend_its_remaining_retry_time_on_its_upload() {
+    let arguments = Payload::from_value(&serde_json::json!({ "code": "x".repeat(5 << 20) })).unwrap();
+    for (key, age_s, expected_minutes) in
+        [(None, None, Some(5)), (Some("key"), Some(120), Some(3)), (Some("key"), None, None)]
+    {
+        let (mut client, requests) = start_servers(&[Behaviour::Succeed]).await;
+        if let Some(age_s) = age_s {
+            let mut retry_start = ClockReading::now();
+            retry_start.wall -= Duration::from_secs(age_s);
+            client = client.with_retry_start(retry_start);
+        }
+        let options = CallOptions { idempotency_key: key.map(str::to_owned), after: None };
+        client.call("$deploy", &arguments, &options).await.unwrap().result.unwrap();
+        let request = requests.lock().unwrap().remove(0);
+        let upload_ms = request.lines().find_map(|line| line.strip_prefix("curlew-upload-ms: "));
+        assert_eq!(upload_ms.map(|text| text.parse::<u64>().unwrap().div_ceil(60_000)), expected_minutes);
+    }
+}
+
+#[tokio::test]
 async fn admin_change_is_not_resent_after_a_lost_response() {
     let (client, requests) = start_servers(&[Behaviour::DropConnection, Behaviour::Succeed]).await;
     let result = client.send_admin::<serde_json::Value>(&AdminRequest::Recover {}).await;

@@ -11,7 +11,6 @@ use curlew_protocol::http::ClockReading;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -19,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
+use super::accept_queue::{AcceptQueue, SAMPLE_INTERVAL};
 use super::http_stream::{HttpStream, set_socket_options};
 use super::input_age::InputAge;
 use super::log_stream::{create_response_body, is_followed_log};
@@ -32,8 +32,6 @@ use crate::DescriptorRange;
 pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay after a failed accept. The cause, such as a lack of descriptors, would fail the next one too.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// The time between two checks that find the accept queue empty.
-const QUEUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The size of a request's line and headers.
 const MAX_HEAD_BYTES: usize = 128 << 10;
 
@@ -67,14 +65,11 @@ pub(super) async fn serve(
     let lasting_descriptors = DescriptorRange { end: descriptors.end.saturating_sub(spare_permit_count) };
     let mut tasks = JoinSet::new();
     let mut accepted_count = 0usize;
-    let mut queue_checks = interval(QUEUE_CHECK_INTERVAL);
+    let mut queue_checks = interval(SAMPLE_INTERVAL);
     queue_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut queue_empty_at = ClockReading::now();
+    let mut queue = AcceptQueue::new();
     let deadline = loop {
-        let now = ClockReading::now();
-        if now.duration_since(queue_empty_at) >= QUEUE_CHECK_INTERVAL && is_accept_queue_empty(&listener) {
-            queue_empty_at = now;
-        }
+        queue.sample_length(&listener);
         let (stream, address, permit) = tokio::select! {
             accepted = accept_connection(&listener, &permits, descriptors) => accepted,
             Some(_) = tasks.join_next() => continue,
@@ -85,7 +80,7 @@ pub(super) async fn serve(
         let client = Client {
             shard_index: accepted_count,
             address,
-            opened_after: queue_empty_at,
+            opened_after: queue.record_accept(),
             is_spare: permits.available_permits() < spare_permit_count
                 || !lasting_descriptors.contains(&stream),
         };
@@ -107,11 +102,6 @@ pub(super) async fn serve(
     if timeout_at(deadline.into(), async { while tasks.join_next().await.is_some() {} }).await.is_err() {
         tasks.shutdown().await;
     }
-}
-
-/// Asks the kernel, because the runtime's record of the listener's readiness can be from before a pause.
-fn is_accept_queue_empty(listener: &TcpListener) -> bool {
-    poll(&mut [PollFd::new(listener, PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
 }
 
 async fn accept_connection(

@@ -4,6 +4,7 @@
 //! Server-Sent Events sockets to a shard for good.
 
 mod accept;
+mod accept_queue;
 mod body;
 mod console;
 mod cpu_budget;

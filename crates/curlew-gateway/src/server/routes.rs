@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
-use curlew_protocol::http::{SENT_TIME_HEADER, SentTimeRefusal};
+use curlew_protocol::http::{SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER};
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{
@@ -50,6 +50,8 @@ const STATUS_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// `IDEMPOTENCY_WINDOW_MS`, and a caller has the other half for its retries.
 const MAX_SENT_TIME_LAG_MS: u64 = 4 * 60_000;
 const MAX_SENT_TIME_LEAD_MS: u64 = 60_000;
+/// A caller may spend its half on an upload instead.
+const MAX_UPLOAD_TIME_MS: u64 = 5 * 60_000;
 
 pub(super) enum Routed {
     Response(Response<Bytes>),
@@ -447,19 +449,23 @@ impl Router {
 /// It follows the read of the body, so that a caller that is still sending does not get a reset in place of the error.
 fn check_age(headers: &HeaderMap, arrived_ms: u64, input_age: &InputAge) -> Result<(), CallError> {
     input_age.check_request()?;
-    let Some(text) = get_header(headers, SENT_TIME_HEADER)? else { return Ok(()) };
-    let sent_ms: u64 = text.parse().map_err(|_| {
-        create_malformed_error(format!("{SENT_TIME_HEADER} is not a Unix time in milliseconds"))
-    })?;
+    let Some(sent_ms) = parse_time_header(headers, SENT_TIME_HEADER)? else { return Ok(()) };
+    let upload_ms = parse_time_header(headers, UPLOAD_TIME_HEADER)?.unwrap_or(0).min(MAX_UPLOAD_TIME_MS);
     // A slow body can take longer than an outcome is kept.
     let now_ms = read_unix_time_ms();
-    if (now_ms.saturating_sub(MAX_SENT_TIME_LAG_MS)..=arrived_ms + MAX_SENT_TIME_LEAD_MS).contains(&sent_ms) {
+    let min_sent_ms = arrived_ms.max(now_ms.saturating_sub(upload_ms)).saturating_sub(MAX_SENT_TIME_LAG_MS);
+    if (min_sent_ms..=arrived_ms + MAX_SENT_TIME_LEAD_MS).contains(&sent_ms) {
         return Ok(());
     }
     let message =
         format!("{SENT_TIME_HEADER} is {sent_ms}, but the request arrived from {arrived_ms} to {now_ms}");
     let data = Payload::from_value(&SentTimeRefusal { gateway_time_ms: now_ms }).ok();
     Err(CallError { data, ..CallError::system(SystemCode::Unavailable, message) })
+}
+
+fn parse_time_header(headers: &HeaderMap, name: &str) -> Result<Option<u64>, CallError> {
+    let result = get_header(headers, name)?.map(str::parse).transpose();
+    result.map_err(|_| create_malformed_error(format!("{name} is not a time in milliseconds")))
 }
 
 fn read_bearer_token(headers: &HeaderMap) -> Result<Option<&str>, CallError> {

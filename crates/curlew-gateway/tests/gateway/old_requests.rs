@@ -73,6 +73,40 @@ fn call_that_waited_in_the_accept_queue_is_refused() {
     assert_only_a_new_call_runs(&gateway);
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn call_that_waited_briefly_runs_although_the_accept_queue_is_never_empty() {
+    let gateway = start_gateway(|config| config.max_connection_count = 1);
+    let mut streams = std::collections::VecDeque::from([gateway.connect(), gateway.connect()]);
+    let started_at = std::time::Instant::now();
+    wait_until(|| {
+        let is_queue_old = started_at.elapsed() > MAX_GAP * 2;
+        streams.push_back(gateway.connect());
+        let stream = streams.pop_front().unwrap();
+        write_text(&stream, &format_request(CALL, "Connection: close\r\n"));
+        HttpResponse::read(stream).status == 200 && is_queue_old
+    });
+}
+
+/// A proxy holds the first attempt, and connects only after the outcome of the second has expired.
+#[test]
+#[should_panic(expected = "known issue: an old attempt without Curlew-Sent-Ms commits again")]
+fn attempt_without_a_send_time_does_not_commit_after_its_outcome_has_expired() {
+    let gateway = TestGateway::start(|_| {});
+    let send_attempt = || {
+        let stream = gateway.connect();
+        write_text(&stream, &format_request(CALL, "Connection: close\r\n"));
+        HttpResponse::read(stream).into_json().1["seq"].as_u64()
+    };
+    let seq = send_attempt().unwrap();
+    assert_eq!(send_attempt(), Some(seq));
+    gateway.cluster.lock().outcomes.clear();
+    assert!(
+        send_attempt().is_none_or(|late_seq| late_seq == seq),
+        "known issue: an old attempt without Curlew-Sent-Ms commits again"
+    );
+}
+
 #[test]
 fn call_that_a_shard_held_for_too_long_does_not_run() {
     let gateway = start_gateway(|config| config.shard_count = 1);
@@ -131,4 +165,24 @@ fn request_whose_send_time_grows_old_during_its_body_is_refused() {
         assert_eq!(HttpResponse::read(stream).status, 503);
     }
     assert_only_a_new_call_runs(&gateway);
+}
+
+#[test]
+fn upload_time_extends_the_limit_of_the_body_and_not_of_the_head() {
+    let gateway = TestGateway::start(|_| {});
+    let expiry_ms = read_unix_time_ms() + 5_000;
+    let cases = [(240_000, 60_000, 200), (240_000, 1, 503), (250_000, u64::MAX, 503)];
+    let streams = cases.map(|(age_ms, upload_ms, expected_status)| {
+        let sent_ms = expiry_ms - age_ms;
+        let header =
+            format!("Connection: close\r\nCurlew-Sent-Ms: {sent_ms}\r\nCurlew-Upload-Ms: {upload_ms}\r\n");
+        let stream = gateway.connect();
+        write_text(&stream, format_request(CALL, &header).strip_suffix('}').unwrap());
+        (stream, expected_status)
+    });
+    wait_until(|| read_unix_time_ms() > expiry_ms + 1);
+    for (stream, expected_status) in streams {
+        write_text(&stream, "}");
+        assert_eq!(HttpResponse::read(stream).status, expected_status);
+    }
 }
