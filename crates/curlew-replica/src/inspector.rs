@@ -64,7 +64,7 @@ impl Inspector {
     }
 }
 
-fn format_log_page(
+pub(crate) fn format_log_page(
     from: Option<Seq>,
     version: &Version,
     batches: &[Bytes],
@@ -80,13 +80,14 @@ fn format_log_page(
         }
     }
     let oldest = records.first().map_or(version.seq().next(), |record| record.seq);
-    let from = from.unwrap_or(oldest).max(Seq(1));
+    let mut formatter = LogFormatter::new(version);
+    // If `from` is past `batches`, the page is empty and names it as the next record.
+    let from = from.unwrap_or_else(|| oldest.max(formatter.find_min_seq())).max(Seq(1));
     if from < oldest {
         let message =
             format!("record {from} is no longer in this node's log, which starts at record {oldest}");
         return Err(CallError::system(SystemCode::LogCompacted, message));
     }
-    let mut formatter = LogFormatter::new(version);
     let selected = records.iter().filter(|record| (from..=version.seq()).contains(&record.seq));
     let (mut lines, mut page_bytes) = (Vec::new(), 0);
     for record in selected {

@@ -7,7 +7,7 @@ use curlew_types::{CallError, CallId, Catalog, Cursor, ErrorSource, Seq, SystemC
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
-use crate::deploy::find_catalog;
+use crate::deploy::{find_catalog, find_catalog_retention_start};
 use crate::encoding::decode_value;
 use crate::{Effect, Origin, Record, Version};
 
@@ -78,6 +78,11 @@ impl<'a> LogFormatter<'a> {
     /// Creates a formatter for records up to `version`'s last.
     pub fn new(version: &'a Version) -> Self {
         Self { version, catalog: None }
+    }
+
+    /// Returns a record from which on every record's catalog is retained.
+    pub fn find_min_seq(&self) -> Seq {
+        find_catalog_retention_start(self.version.store()).unwrap_or(Seq(1))
     }
 
     /// Returns `record` as one line of JSON, for admins. It fails with `log_compacted` if so many

@@ -4,6 +4,7 @@ mod blamed_reads;
 mod executor;
 mod export;
 mod load_failures;
+mod log_pages;
 mod query_queue;
 mod room_access;
 mod router;

@@ -204,6 +204,16 @@ pub(crate) fn find_catalog(store: &impl ReadStore, seq: Seq) -> Option<(Seq, &[u
     cursor.get_entry().map(|(key, catalog)| (Seq(split_numbered_key(key).0), catalog))
 }
 
+/// Returns the record that deployed the oldest retained catalog, if earlier ones may have been evicted.
+pub(crate) fn find_catalog_retention_start(store: &impl ReadStore) -> Option<Seq> {
+    let mut cursor = store.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
+    for _ in 1..MAX_RETAINED_CATALOGS {
+        cursor.get_entry()?;
+        cursor.advance();
+    }
+    cursor.get_entry().map(|(key, _)| Seq(split_numbered_key(key).0))
+}
+
 /// Decodes the retained catalogs one at a time, newest first.
 fn list_retained_catalogs(store: &impl ReadStore) -> impl Iterator<Item = Catalog> {
     let mut cursor = store.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
