@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 
 use crate::driver::CheckpointSummary;
 
-/// The first byte of a manifest's metadata.
-const METADATA_VERSION: u8 = 1;
+/// The first byte of a manifest's metadata. Version 2 has the encoding of version 1, and its trees may hold kinds of
+/// entries that a reader of version 1 does not know.
+const METADATA_VERSION: u8 = 2;
 
 /// Why a checkpoint cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -20,7 +21,7 @@ pub enum LoadCheckpointError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error(
-        "the checkpoint's metadata has format version {0}, and this release reads only version {METADATA_VERSION}"
+        "the checkpoint's metadata has format version {0}, and this release reads only versions 1 to {METADATA_VERSION}"
     )]
     UnknownMetadataVersion(u8),
     #[error("the checkpoint's metadata is malformed: {0}")]
@@ -35,7 +36,7 @@ pub(super) fn encode_metadata(applied: &AppliedState) -> Vec<u8> {
 
 pub(super) fn decode_metadata(checkpoint: &Checkpoint) -> Result<AppliedState, LoadCheckpointError> {
     match postcard::take_from_bytes(&checkpoint.get_manifest().metadata)? {
-        (METADATA_VERSION, body) => Ok(postcard::from_bytes(body)?),
+        (1..=METADATA_VERSION, body) => Ok(postcard::from_bytes(body)?),
         (version, _) => Err(LoadCheckpointError::UnknownMetadataVersion(version)),
     }
 }
@@ -128,6 +129,11 @@ mod tests {
     use curlew_types::LogIndex;
 
     use super::*;
+
+    #[test]
+    fn metadata_has_a_version_that_a382b02_refuses() {
+        assert!(encode_metadata(&AppliedState::default())[0] > 1);
+    }
 
     #[test]
     fn an_unknown_metadata_version_is_refused_by_name() {
