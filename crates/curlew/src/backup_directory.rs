@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::BackupSummary;
-use curlew_storage::{Checkpoint, CheckpointStore, Disk};
+use curlew_storage::{Checkpoint, CheckpointStore, Disk, check_directory};
 use serde::{Deserialize, Serialize};
 
 const DESCRIPTION_FILE: &str = "backup.json";
+const TEMPORARY_DESCRIPTION_FILE: &str = "checkpoint-description.tmp";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -37,8 +38,13 @@ impl BackupWriter {
                 bail!("{} already holds a backup; choose a new directory", path.display())
             }
             Some(name) => bail!("{} is not empty: it holds {name:?}", path.display()),
-            None => Ok(Self { store: CheckpointStore::new(disk.clone()), disk }),
+            None => {}
         }
+        if names.iter().any(|name| name == TEMPORARY_DESCRIPTION_FILE) {
+            disk.remove_file(TEMPORARY_DESCRIPTION_FILE)?;
+        }
+        check_directory(&*disk).with_context(|| format!("{} is not empty", path.display()))?;
+        Ok(Self { store: CheckpointStore::new(disk.clone()), disk })
     }
 
     /// Completes the backup, once every file of `checkpoint` is stored.
@@ -47,11 +53,10 @@ impl BackupWriter {
         self.store.collect_garbage()?;
         let text =
             serde_json::to_string_pretty(&Description { format_version: FORMAT_VERSION, state })? + "\n";
-        let temporary_name = "checkpoint-description.tmp";
-        let file = self.disk.create_file(temporary_name)?;
+        let file = self.disk.create_file(TEMPORARY_DESCRIPTION_FILE)?;
         file.write_at(0, text.as_bytes())?;
         file.sync()?;
-        self.disk.rename_file(temporary_name, DESCRIPTION_FILE)?;
+        self.disk.rename_file(TEMPORARY_DESCRIPTION_FILE, DESCRIPTION_FILE)?;
         Ok(self.disk.sync_directory()?)
     }
 }

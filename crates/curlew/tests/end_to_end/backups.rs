@@ -196,6 +196,17 @@ fn a_damaged_backup_is_refused_and_leaves_the_nodes_empty() {
 }
 
 #[test]
+fn a_backup_directory_may_hold_only_files_of_an_interrupted_backup() {
+    let (source, _) = start_cluster(1);
+    for (file_name, is_accepted) in [("checkpoint-notes.txt", false), ("checkpoint-description.tmp", true)] {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(file_name), "").unwrap();
+        let output = create_bulk_command(&source, "backup", directory.path()).output().unwrap();
+        assert_eq!(output.status.success(), is_accepted, "{file_name}: {output:?}");
+    }
+}
+
+#[test]
 fn neither_command_overwrites_data() {
     let (source, admin) = start_cluster(1);
     let (directory, _) = take_backup(&source);
