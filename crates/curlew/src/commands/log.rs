@@ -1,12 +1,15 @@
 //! `curlew log`: prints retained committed records.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use curlew_client::HttpError;
 use curlew_protocol::admin::LogReader;
 use curlew_types::{Cursor, Seq};
 
 use crate::connection::{ConnectionOptions, MINTED_TOKEN_TTL};
 use crate::output::write_result;
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -30,13 +33,24 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         Some(cursor) => LogReader::resume_after(cursor, options.follow),
         None => LogReader::new(options.from.map(Seq), options.follow),
     };
+    let mut reconnect_deadline = None;
     while let Some(delay) = reader.get_delay() {
         tokio::time::sleep(delay).await;
         if client_created_at.elapsed() > MINTED_TOKEN_TTL / 2 {
             (client, client_created_at) = (connection.create_http_client()?, Instant::now());
         }
-        let page = client.send_admin(&reader.create_request()).await?;
+        let page = match client.send_admin(&reader.create_request()).await {
+            // The client gives up at once if no URL accepts a connection, as while all nodes restart.
+            Err(HttpError::Unreachable { .. })
+                if reconnect_deadline.is_some_and(|deadline| Instant::now() < deadline) =>
+            {
+                tokio::time::sleep(RECONNECT_DELAY).await;
+                continue;
+            }
+            result => result?,
+        };
         write_result(reader.accept_page(page)?.as_bytes())?;
+        reconnect_deadline = Some(Instant::now() + connection.timeout);
     }
     Ok(())
 }

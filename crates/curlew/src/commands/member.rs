@@ -1,11 +1,12 @@
 //! `curlew member`: lists and changes the cluster's members.
 
+use curlew_client::HttpClient;
 use curlew_protocol::admin::AdminRequest;
 use serde::de::IgnoredAny;
 
 use super::status::format_members;
 use crate::connection::ConnectionOptions;
-use crate::output::print_result;
+use crate::output::{print_notice, print_result};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -35,9 +36,10 @@ enum Action {
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let client = options.connection.resolve()?.create_http_client()?;
+    let connection = options.connection.resolve()?;
+    let client = connection.create_http_client()?;
     let (result, request) = match options.action {
-        Action::List => return print_result(format_members(&client.get_status().await?.members)),
+        Action::List => return print_members(&client, connection.endpoints.urls().len()).await,
         Action::Add { name, peer_address } => {
             (format!("added {name}"), AdminRequest::AddMember { name: name.into(), peer_address })
         }
@@ -47,4 +49,19 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     };
     client.send_admin::<IgnoredAny>(&request).await?;
     print_result(result)
+}
+
+/// Prefers a ready endpoint, because a removed or isolated node sees healthy members as unreachable.
+async fn print_members(client: &HttpClient, endpoint_count: usize) -> anyhow::Result<()> {
+    let mut results = Vec::new();
+    for index in 0..endpoint_count {
+        match client.get_endpoint_status(index).await {
+            Ok(status) if status.ready => return print_result(format_members(&status.members)),
+            result => results.push(result),
+        }
+    }
+    let status = results.into_iter().reduce(Result::or).expect("there is at least one endpoint")?;
+    let detail = status.detail.map(|detail| format!(" ({detail})")).unwrap_or_default();
+    print_notice(format_args!("{} is not ready{detail}, so its list may be outdated", status.name));
+    print_result(format_members(&status.members))
 }

@@ -184,6 +184,37 @@ fn status_verify_and_member_show_and_change_the_members() {
 }
 
 #[test]
+fn member_list_prefers_a_ready_node_to_a_removed_one() {
+    let cluster = start_empty_cluster(3);
+    wait_until("n1 is removed", || cluster.run_admin_command(["member", "remove", "n1"]).is_ok());
+    let mut list = create_admin_command(&cluster, &["member", "list", "--url", &cluster.urls()[0]]);
+    wait_until("the list of n1 has a notice", || {
+        String::from_utf8_lossy(&list.output().unwrap().stderr).contains("this node was removed")
+    });
+    let mut list = create_admin_command(&cluster, &["member", "list"]);
+    wait_until("a ready node gives the list", || {
+        let output = list.output().unwrap();
+        output.stderr.is_empty() && String::from_utf8_lossy(&output.stdout).contains("leader")
+    });
+}
+
+#[test]
+fn log_follow_continues_after_all_nodes_have_restarted() {
+    let (mut cluster, admin) = start_cluster(1);
+    let [follow, mut expiring_follow] = ["--timeout=60s", "--timeout=3s"].map(|timeout| {
+        let follow =
+            BackgroundCommand::spawn(&mut create_admin_command(&cluster, &["log", "--follow", timeout]));
+        follow.read_result();
+        follow
+    });
+    cluster.nodes_mut()[0].kill().unwrap();
+    assert_eq!(expiring_follow.wait_for_exit().code(), Some(1));
+    cluster.start_all().unwrap();
+    admin.call("increment", "{}");
+    wait_until("the new record is printed", || parse_json(&follow.read_result())["procedure"] == "increment");
+}
+
+#[test]
 fn recover_restarts_a_cluster_that_lost_its_majority() {
     let (mut cluster, admin) = start_cluster(3);
     admin.call("increment", "{}");
