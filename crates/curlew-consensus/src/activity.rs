@@ -3,6 +3,8 @@
 //! Logs do not show that, and no wall clock is trusted. So each side keeps its times in memory, and reports pass them on
 //! as ages. They survive restarts for as long as one node that knows them keeps running.
 
+use std::time::Duration;
+
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::consensus::Consensus;
@@ -181,6 +183,21 @@ impl Consensus {
             })
     }
 
+    /// Returns whether this node's history has a majority, and has had no outage since its last write.
+    fn is_history_active(&self) -> bool {
+        self.activity.active_at.get_time_us(self.membership.history)
+            >= Some(self.get_now_us() as i64 - MAX_MAJORITY_GAP_US)
+    }
+
+    /// Returns whether this leader may propose entries that hold no call or task. The first write after an outage or a
+    /// recovery makes this history a rival of any other that a silent member may hold.
+    pub fn may_propose_internal_records(&self) -> bool {
+        self.leadership.is_some()
+            && (self.is_history_active()
+                || (self.activity.deferred_protection.is_none()
+                    && self.list_silent_names(&self.collect_views(Duration::ZERO)).is_empty()))
+    }
+
     fn get_round_trip_us(&self, report: &Report) -> u64 {
         self.get_now_us().saturating_sub(report.probe_sent_at_us)
     }
@@ -191,11 +208,9 @@ impl Consensus {
         let now_us = self.get_now_us() as i64;
         let is_imprecise = self.get_round_trip_us(report) > MAX_PRECISE_ROUND_TRIP_US
             || (report.history_age_us.is_none() && !report.condition.acknowledges());
-        let is_active =
-            self.activity.active_at.get_time_us(write.history) >= Some(now_us - MAX_MAJORITY_GAP_US);
         let previous = self.activity.deferred_protection;
         let deadline_us = previous.map_or(now_us + MAX_PROTECTION_DELAY_US, |previous| previous.deadline_us);
-        let is_deferred = is_imprecise && !is_active && now_us < deadline_us;
+        let is_deferred = is_imprecise && !self.is_history_active() && now_us < deadline_us;
         if is_deferred && !self.catch_up.is_installing {
             self.activity.deferred_protection = Some(DeferredProtection { write, deadline_us });
             self.writes.is_state_changed |= previous.is_none_or(|previous| previous.write != write);

@@ -301,6 +301,9 @@ impl Driver {
             is_removed: status.is_removed,
             not_ready_reason: status.not_ready_reason.clone(),
         }))));
+        if self.consensus.may_propose_internal_records() {
+            outbox.push(Output::Executor(ExecutorInput::RenewInternalRecordLease(now)));
+        }
         self.reported = Some((status, now));
     }
 

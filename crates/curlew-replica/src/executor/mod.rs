@@ -52,6 +52,9 @@ use crate::{
 
 const MAX_QUEUED_MARKERS: usize = 64;
 
+/// How long time records, size limits and verify markers are allowed after the driver's renewal or a mutation's arrival.
+const INTERNAL_RECORD_LEASE_DURATION: Duration = Duration::from_millis(500);
+
 /// An input of the [`Executor`].
 pub enum ExecutorInput {
     /// This node may execute, or must stop. Either drops the overlay.
@@ -65,6 +68,8 @@ pub enum ExecutorInput {
     SetClock(ClockOffset),
     /// The size limit to commit. The router repeats it until it is applied.
     SetSizeLimit(SizeLimit),
+    /// [`curlew_consensus::Consensus::may_propose_internal_records`] held at this time. The lease expires during a pause.
+    RenewInternalRecordLease(Duration),
     /// Mutations from gateways.
     Calls(Vec<ReceivedMutation>),
     /// A worker has run a call that is too slow for the executor's thread.
@@ -107,6 +112,7 @@ pub struct Executor {
     batch_interval: Duration,
     marker_ids: VecDeque<u128>,
     size_limit: Option<SizeLimit>,
+    internal_record_lease_end: Duration,
     version_to_load: Option<Version>,
 }
 
@@ -127,6 +133,7 @@ impl Executor {
             batch_interval: Duration::ZERO,
             marker_ids: VecDeque::new(),
             size_limit: None,
+            internal_record_lease_end: Duration::ZERO,
             version_to_load: None,
         }
     }
@@ -184,6 +191,11 @@ impl Executor {
         }
     }
 
+    fn renew_internal_record_lease(&mut self, renewed_at: Duration) {
+        self.internal_record_lease_end =
+            self.internal_record_lease_end.max(renewed_at + INTERNAL_RECORD_LEASE_DURATION);
+    }
+
     /// Adds at most one record. Returns whether it made progress.
     fn execute_next(&mut self, now: Duration, time_ms: u64, outbox: &mut Outbox) -> bool {
         let Phase::Running(pipeline) = &mut self.phase else { return false };
@@ -212,9 +224,11 @@ impl Executor {
             DeployAdvance::Idle => {}
             advance => return advance == DeployAdvance::Recorded,
         }
+        let has_lease = now < self.internal_record_lease_end;
+        let has_work = next_item.is_some() || !self.scheduler.slow_calls.is_empty();
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
-        } else if let Some(limit) = self.size_limit.take() {
+        } else if let Some(limit) = self.size_limit.take_if(|_| has_lease || has_work) {
             overlay.commit_size_limit(time_ms, limit);
         } else if let Some((call, turn)) = self.scheduler.slow_calls.pop_turn(
             now,
@@ -224,7 +238,7 @@ impl Executor {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
             self.scheduler.execute_item(now, pipeline, outbox);
-        } else if overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
+        } else if has_lease && overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
             overlay.commit_time(time_ms);
         } else {
             return false;
@@ -267,15 +281,23 @@ impl StateMachine for Executor {
                     outbox.push(Output::Driver(DriverInput::ExecutorIdle));
                 }
             }
+            ExecutorInput::RenewInternalRecordLease(renewed_at) => {
+                self.renew_internal_record_lease(renewed_at)
+            }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
             ExecutorInput::Calls(calls) => {
+                // They may be refused until time records have removed the expired outcomes.
+                self.renew_internal_record_lease(now.monotonic);
                 calls.into_iter().for_each(|call| self.scheduler.calls.push(call, outbox))
             }
             ExecutorInput::SlowCallFinished(result) => {
                 self.scheduler.slow_calls.finish_run(now.monotonic, result)
             }
             ExecutorInput::CommitMarker(marker_id) => {
-                if self.marker_ids.len() < MAX_QUEUED_MARKERS {
+                // The router repeats the request.
+                if now.monotonic < self.internal_record_lease_end
+                    && self.marker_ids.len() < MAX_QUEUED_MARKERS
+                {
                     self.marker_ids.push_back(marker_id);
                 }
             }
@@ -321,8 +343,11 @@ impl StateMachine for Executor {
         }
         // Work that could not run waits for the overlay to shrink, and so does everything behind it.
         let get_task_time_ms = || self.scheduler.get_next_task_time_ms(&pipeline.overlay);
-        let time_ms =
-            self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms(get_task_time_ms)).flatten();
+        let time_ms = self
+            .scheduler
+            .is_idle()
+            .then(|| pipeline.get_next_work_time_ms(now < self.internal_record_lease_end, get_task_time_ms))
+            .flatten();
         let turn_time = self.scheduler.slow_calls.get_next_turn_time(now, clock);
         let pause_end = Some(pipeline.large_records.get_pause_end()).filter(|end| *end > now);
         [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time, pause_end]

@@ -129,8 +129,9 @@ impl Verifications {
             let is_overdue = request.deadline <= now;
             match &mut request.phase {
                 Phase::Committing { .. } if is_overdue => {
-                    let error =
-                        CallError::system(SystemCode::Unavailable, "the marker record did not commit");
+                    let message = "the marker record did not commit; after an outage or a recovery, it needs a \
+                                   write or an answer from every member";
+                    let error = CallError::system(SystemCode::Unavailable, message);
                     outbox.refuse_admin(request.address, error);
                     false
                 }

@@ -311,3 +311,34 @@ fn a_backlog_advances_although_each_woken_worker_preempts_the_executor() {
     }
     assert_eq!(leader.committed.len(), 1_000, "after {:?}", leader.now);
 }
+
+#[test]
+fn internal_records_wait_for_a_lease_or_a_mutation() {
+    for is_renewed_by_call in [false, true] {
+        let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+        leader.grant_permit();
+        leader.send_call("noop", 1);
+        let take_records = |leader: &mut Leader| {
+            leader.send_input(ExecutorInput::CommitMarker(1));
+            (0..20).for_each(|_| leader.run_step(Duration::ZERO));
+            std::mem::take(&mut leader.committed)
+        };
+        let marker = "VerifyMarker { id: 1 }";
+        assert_eq!(take_records(&mut leader), [marker, "noop"]);
+
+        // The outcome expires during a pause, which also delays a renewal.
+        leader.now += Duration::from_secs(86_400);
+        leader.send_input(ExecutorInput::RenewInternalRecordLease(Duration::ZERO));
+        let limit = curlew_state::SizeLimit { max_data_bytes: 1 << 30, memory_bytes: 8 << 30 };
+        leader.send_input(ExecutorInput::SetSizeLimit(limit));
+        assert_eq!(take_records(&mut leader), [""; 0]);
+
+        if is_renewed_by_call {
+            leader.send_call("noop", 2);
+        } else {
+            leader.send_input(ExecutorInput::RenewInternalRecordLease(leader.now));
+        }
+        assert_eq!(take_records(&mut leader)[..2], [marker, "Time"]);
+        assert_eq!(leader.state.publish().size_limit(), limit);
+    }
+}

@@ -102,6 +102,11 @@ impl Checker {
         self.epochs.len()
     }
 
+    #[cfg(test)]
+    pub fn get_last_seq(&self, epoch: Epoch) -> Seq {
+        self.get_history(epoch).get_last_seq()
+    }
+
     /// Orders cursors across epochs.
     fn rank_cursor(&self, cursor: Cursor) -> (Option<&usize>, Position) {
         (self.epochs.get(&cursor.epoch), cursor.position)
