@@ -1,4 +1,4 @@
-# An idle majority yields to a recovery of unknown age
+# An idle majority yields to a recovery of unknown age (partly open)
 
 **Found by** an independent model tester of the core, on real processes. a382b02 has it too.
 
@@ -7,13 +7,18 @@ When the link healed, all five served its data, without the 20 rows.
 
 **Cause.** Without the command's time, `may_have_outlived` asked only for `active_at`, which no node has until the first write after a restart of all. It ignored the periods with a majority.
 
-**Fix.** After a second recovery, a period counts if it began before that one. If no age is known, any period counts against a recovery that has taken no write.
+**Fix.** After a second recovery, a period counts if it began before that one.
 
-**What remains.** The recovery has writes, or is a second one, and all its nodes have restarted. The majority then looks the same as one that was down during the command and returned before the recovered nodes did.
+**What remains.** If all recovered nodes have restarted, the majority looks the same as one that was down during the command and returned before the recovered nodes did.
 That is the plain use of `recover`, and `majority_that_resumed_without_writes_joins_the_recovered_history` needs it to yield, or the cluster would answer without the recovery's writes. So the tester's
 proposal, to count every period, was rejected.
 
+**What failed.** 817ca28 counted every period against a recovery that reports no write. Another independent model tester lost acknowledged writes through that, with the missing nodes stopped as the manual asks.
+A recovery without a write of its own may have committed a pending call and answered its retry, and a recovered node that missed the writes reports none. That part is undone.
+
+The first of those also shows an older fault, which stays open: beside a majority that really was only cut off, such a recovery yields, and the answered call is lost. Consensus does not know whether a retry was answered.
+
 **Cost.** A majority that returns unheard between two recoveries, with a write that they lack, is a rival.
 
-**Tests.** In `consensus`, `idle_majority_keeps_its_writes_after_an_unused_recovery_restarts` and `idle_majority_keeps_its_writes_after_a_second_recovery` fail without the fix.
-`idle_majority_keeps_its_writes_after_a_recovery_with_writes_restarts` is expected to fail.
+**Tests.** In `consensus`, `idle_majority_keeps_its_writes_after_a_second_recovery` fails without the fix, and `idle_majority_joins_a_restarted_recovery_that_has_committed_only_a_pending_entry` fails with the undone part.
+Expected to fail: `idle_majority_keeps_its_writes_after_the_recovery_restarts` and `recovery_keeps_a_pending_entry_that_it_has_committed_beside_a_running_majority`.

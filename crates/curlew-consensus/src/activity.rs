@@ -164,9 +164,8 @@ impl Consensus {
         let founded_at_us = self.activity.founded_at.get_time_us(other.history);
         let reported_at_us = report.convert_age(report.history_age_us);
         let Some(command_at_us) = reported_at_us.max(founded_at_us) else {
-            // Any period may contain the command, or follow it. Only an unused recovery loses nothing in both cases.
-            return active_at_us.is_some()
-                || (is_parent && report.is_recovery_unused && !periods_us.is_empty());
+            // Periods do not count, since lost nodes may have returned before the recovered ones.
+            return active_at_us.is_some();
         };
         let max_error_us = if founded_at_us.is_some() { 0 } else { self.get_round_trip_us(report) };
         let max_command_at_us = command_at_us.saturating_add_unsigned(max_error_us);

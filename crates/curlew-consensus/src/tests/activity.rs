@@ -433,42 +433,66 @@ fn first_write_after_an_outage_is_protected_from_a_report_that_follows_it_at_onc
     }
 }
 
-/// Recovers a cut-off node with `entry_count` entries. The running majority holds a write that the recovery lacks,
+/// Recovers a cut-off node, which commits an entry. The running majority holds a write that the recovery lacks,
 /// and has taken none since its nodes started. Returns the founder and a node of the majority.
-fn recover_beside_idle_majority(entry_count: usize) -> (Cluster, [usize; 2]) {
+fn recover_beside_idle_majority() -> (Cluster, [usize; 2]) {
     let (mut cluster, [a, b, founder]) = start_cluster();
     cluster.isolate(&[founder]);
     cluster.commit(1);
     [a, b].into_iter().for_each(|index| cluster.restart(index));
     cluster.wait_until("the majority is ready", |cluster| cluster.is_ready(a) && cluster.is_ready(b));
     recover_on(&mut cluster, founder);
-    (0..entry_count).for_each(|_| _ = cluster.propose(founder).unwrap());
+    cluster.propose(founder).unwrap();
     cluster.run_for(seconds(1));
     (cluster, [founder, a])
 }
 
+/// Cuts off the leader with an uncommitted entry, and returns it first. The other nodes commit another entry.
+fn isolate_leader_with_pending_entry() -> (Cluster, [usize; 3]) {
+    let (mut cluster, nodes @ [leader, _, _]) = start_cluster();
+    cluster.isolate(&[leader]);
+    cluster.propose(leader).unwrap();
+    cluster.wait_until("the others elect", |cluster| cluster.find_leader() != Some(leader));
+    cluster.commit(1);
+    (cluster, nodes)
+}
+
 #[test]
-fn idle_majority_keeps_its_writes_after_an_unused_recovery_restarts() {
-    let (mut cluster, [founder, survivor]) = recover_beside_idle_majority(0);
-    restart_until_ready(&mut cluster, founder);
-    assert!(is_epoch_adopted(&mut cluster, survivor));
+fn idle_majority_joins_a_restarted_recovery_that_has_committed_only_a_pending_entry() {
+    let (mut cluster, [founder, a, b]) = isolate_leader_with_pending_entry();
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, founder);
+    [a, b, founder].into_iter().for_each(|index| cluster.restart(index));
+    cluster.wait_until("the majority is ready", |cluster| cluster.is_ready(a) && cluster.is_ready(b));
+    assert!(is_epoch_adopted(&mut cluster, founder));
 }
 
 #[test]
 fn idle_majority_keeps_its_writes_after_a_second_recovery() {
-    let (mut cluster, [founder, _]) = recover_beside_idle_majority(5);
+    let (mut cluster, [founder, _]) = recover_beside_idle_majority();
     move_to_new_disk(&mut cluster, founder);
     recover_on(&mut cluster, founder);
     check_both_sides_keep_data(&mut cluster, founder);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an idle majority yields to a restarted recovery with writes")]
-fn idle_majority_keeps_its_writes_after_a_recovery_with_writes_restarts() {
-    let (mut cluster, [founder, _]) = recover_beside_idle_majority(5);
+#[should_panic(expected = "known issue: an idle majority yields to a restarted recovery")]
+fn idle_majority_keeps_its_writes_after_the_recovery_restarts() {
+    let (mut cluster, [founder, _]) = recover_beside_idle_majority();
     restart_until_ready(&mut cluster, founder);
     assert!(
         !is_epoch_adopted(&mut cluster, founder),
-        "known issue: an idle majority yields to a restarted recovery with writes"
+        "known issue: an idle majority yields to a restarted recovery"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovery yields a pending call that it has committed")]
+fn recovery_keeps_a_pending_entry_that_it_has_committed_beside_a_running_majority() {
+    let (mut cluster, [founder, a, _]) = isolate_leader_with_pending_entry();
+    recover_on(&mut cluster, founder);
+    assert!(
+        !is_epoch_adopted(&mut cluster, a),
+        "known issue: a recovery yields a pending call that it has committed"
     );
 }
