@@ -14,7 +14,7 @@ use crate::log::{Fingerprint, build_entry};
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 8;
+pub const MESSAGE_VERSION: u32 = 9;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -270,8 +270,8 @@ pub(crate) struct Report {
     pub checkpoint_index: u64,
     /// The checkpoint that the sender needs in place of its data.
     pub replacement: Option<Replacement>,
-    /// See [`crate::rejoin::Rejoin::resumption_term`].
-    pub resumption_term: u64,
+    /// See [`crate::rejoin::Rejoin::resumption_position`].
+    pub resumption_position: LogPosition,
     /// See [`crate::rejoin::Rejoin::protected_write`].
     pub protected_write: Option<Fork>,
     /// The age of the history of `membership_key`, if the sender knows it.

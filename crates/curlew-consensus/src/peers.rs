@@ -212,7 +212,7 @@ impl Consensus {
             last_significant: self.get_log().find_last_entry(self.get_commit_index(), |_| true),
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
-            resumption_term: self.rejoin.resumption_term,
+            resumption_position: self.rejoin.resumption_position,
             protected_write: self.rejoin.protected_write,
             history_age_us: self.activity.founded_at.get_age_us(self.newest_membership.history, now_us),
             is_recovery_unused: self.is_recovery_unused(),
@@ -265,7 +265,7 @@ impl Consensus {
             }
         }
         if report.condition.has_valid_id() && report.log_end.0 == self.get_log_end_membership().history {
-            self.rejoin.resumption_term = self.rejoin.resumption_term.max(report.resumption_term);
+            self.rejoin.resumption_position = self.rejoin.resumption_position.max(report.resumption_position);
             if let Some(write) = report.protected_write {
                 self.protect_write(write);
             }

@@ -56,9 +56,10 @@ pub(crate) struct Rejoin {
     /// The end of the log that this boot found.
     pub boot_last_index: u64,
     pub fence_index: u64,
-    /// The highest term before this history last resumed without a leader while a present or former member was
-    /// silent, or 0. That node may hold a forced recovery from during the outage.
-    pub resumption_term: u64,
+    /// An upper bound of the log's end when this history last resumed unconfirmed while a present or former member
+    /// was silent. That node may hold a forced recovery from during the outage. The index is `u64::MAX` unless the
+    /// term's leader answered.
+    pub resumption_position: LogPosition,
     /// A write that a forced recovery lacks although its history's majority outlived the command. It is stored, and
     /// no history without it replaces this node's data.
     pub protected_write: Option<Fork>,
@@ -85,7 +86,7 @@ impl Rejoin {
             is_forked: false,
             boot_last_index: 0,
             fence_index: 0,
-            resumption_term: 0,
+            resumption_position: LogPosition::default(),
             protected_write: None,
             superseded_condition: None,
             first_leader_term: None,
@@ -271,8 +272,12 @@ impl Consensus {
         // A removed node may hold its removal as uncommitted, and a recovery on it keeps that entry's position.
         let Membership { members, removed_names, .. } = &*self.newest_membership;
         if !members.keys().chain(removed_names).all(|name| views.contains_key(name)) {
-            let terms = views.values().map(|view| view.report.term);
-            self.rejoin.resumption_term = terms.fold(self.rejoin.resumption_term, u64::max);
+            let reports = views.values().map(|view| &view.report);
+            let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
+            let leader_report = reports.clone().find(|report| report.is_leader && report.term == term);
+            let index = leader_report.map_or(u64::MAX, |report| report.log_end.1.index);
+            self.rejoin.resumption_position =
+                self.rejoin.resumption_position.max(LogPosition { term, index });
         }
         // The voter with the newest log may have a whole quarantine before it, or may be unable to win at all.
         self.rejoin.unconfirmed_until = self.run_time + self.config.timeouts.quarantine * 2;
@@ -367,7 +372,7 @@ impl Consensus {
             Some(Identity { id, history: membership.history, admitted_version: membership.get_version() });
         self.condition = Condition::Trusted;
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
-        (self.leader_commit_index, self.rejoin.resumption_term) = (0, 0);
+        (self.leader_commit_index, self.rejoin.resumption_position) = (0, LogPosition::default());
         self.rejoin.superseded_condition = None;
         self.rejoin.protected_write.take_if(|write| !membership.keeps_write(Some(*write)));
         self.cancel_deferred_protection(membership.history);

@@ -140,7 +140,12 @@ impl Consensus {
     /// during the outage supersedes the data that follows. Returns false while an earlier change must finish first.
     pub(crate) fn record_resumption(&mut self) -> bool {
         let logged = self.get_log_end_membership();
-        if logged.position.term > self.rejoin.resumption_term || logged.position.term == self.raft.term {
+        let resumption = self.rejoin.resumption_position;
+        // A further record is of no use if it cannot be after `resumption` either.
+        let next_position = LogPosition { term: self.raft.term, index: self.get_log().get_last_index() + 1 };
+        if logged.position > resumption
+            || (logged.position.term == self.raft.term && next_position <= resumption)
+        {
             return true;
         }
         let is_settled = logged.position == self.membership.position && !logged.is_joint();

@@ -177,8 +177,8 @@ mod tests {
     fn an_unknown_version_is_refused_by_name() {
         let mut bytes = PeerMessage::CommitMarker { marker_id: 7 }.encode();
         assert!(matches!(PeerMessage::decode(&bytes), Ok(PeerMessage::CommitMarker { marker_id: 7 })));
-        bytes[1] = 9;
-        assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("consensus version 9"));
+        bytes[1] = 98;
+        assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("consensus version 98"));
         bytes[0] = 99;
         assert!(PeerMessage::decode(&bytes).unwrap_err().to_string().contains("format version 99"));
     }

@@ -668,3 +668,32 @@ fn second_recovery_does_not_await_a_rival_with_an_uncommitted_resumption() {
         "known issue: a recovery awaits a rival whose resumption is uncommitted"
     );
 }
+
+#[test]
+fn resumption_under_a_running_leader_is_recorded_once_in_that_leaders_term() {
+    for has_election_after_removal in [true, false] {
+        let (mut cluster, [first_leader, _, _, removed]) = start_cluster();
+        let result = cluster.run_admin(first_leader, |consensus, now, id| {
+            consensus.remove_member(now, id, get_name(removed))
+        });
+        assert_eq!(result, Ok(()));
+        cluster.kill(removed);
+        if has_election_after_removal {
+            cluster.restart(first_leader);
+        }
+        cluster.run_for(seconds(5));
+        let get_position = |cluster: &Cluster| cluster.get_status(cluster.get_leader()).membership.position;
+        let (leader, old_position) = (cluster.get_leader(), get_position(&cluster));
+        let term = cluster.get_status(leader).term;
+        cluster.get_others(&[leader, removed]).into_iter().for_each(|index| cluster.restart(index));
+        // The leader must not step down while the others wait for the removed node.
+        cluster.nodes[leader].paused_until = cluster.now + seconds(1);
+        cluster.run_for(seconds(2));
+        cluster.commit(1);
+        let position = get_position(&cluster);
+        assert!(position > old_position && position.term == term.0);
+        cluster.kill(leader);
+        cluster.commit(1);
+        assert_eq!(get_position(&cluster), position);
+    }
+}
