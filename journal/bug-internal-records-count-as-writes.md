@@ -1,0 +1,19 @@
+# A leader's own records make returning nodes a rival
+
+**Found by** two independent model testers, of the core and of the operator's tools, on real processes. It is a regression of [the resumption record](bug-recovery-erases-resumed-majority.md).
+
+**How it showed.** Lost nodes started a few seconds before the recovered ones, and got no call. They stopped the recovered side and served their old data, if the outage had lasted over 10 minutes,
+or after an upgrade, a change of `--memory-limit`, or `curlew verify`.
+
+**Cause.** Their leader committed a time record, a size limit or a verify marker. Consensus takes each entry with data for a write.
+
+**Fix.** The executor adds those records only under a lease of 500 ms. The driver renews it while the history has had no outage since its last write, or every member answers. A mutation's arrival renews it too,
+because a full outcome table refuses calls until time records have emptied it. A waiting size limit precedes the first call or task.
+
+**Rejected.** A flag in the permit: a paused leader keeps its permit, and its executor can run before its driver. A new kind of log entry: it changes a stored format.
+
+**Cost.** After an outage or a recovery, until the first write or until every member answers, no event or outcome is removed, a new size limit does not show, and `curlew verify` prints no hash.
+It failed in that state before, but with the hashes of the other members. A mutation that is refused, or answered from its stored outcome, can still cause a record.
+
+**Tests.** `internal_records_wait_for_a_lease_or_a_mutation` in `replica`, and in the simulator `a_restarted_majority_commits_no_time_record_while_a_member_is_silent` and
+`a_paused_majority_commits_no_time_record_while_a_member_is_silent`.
