@@ -13,4 +13,8 @@ request's deadline passed during the write, so it was not retried. An import fro
 **Test.** `an_export_waits_for_a_reader_that_pauses_for_its_timeout` in `end_to_end` fails without the fix. Its first version only delayed the page, and passed
 without the fix: a response that has arrived is accepted after the deadline. Its proxy now closes the connection, as a gateway does.
 
+**A regression.** Another independent model tester found that a failing restore then printed a panic before its error. The runtime's shutdown cancelled the other
+uploads' requests, and `JoinSet::join_all` panics at that. A cancelled request now waits for its caller's cancellation.
+`a_session_request_does_not_panic_when_its_runtime_shuts_down` fails without that.
+
 **Cost.** One task for each request.

@@ -39,7 +39,12 @@ impl AdminSession {
         let token = self.connection.create_session_token(self.started_at_ms);
         let client = self.client.with_token(token.as_deref())?;
         // Dropping the set cancels the request.
-        let tasks = JoinSet::from_iter([async move { client.send_admin(&request).await }]);
-        tasks.join_all().await.remove(0)
+        let mut tasks = JoinSet::from_iter([async move { client.send_admin(&request).await }]);
+        match tasks.join_next().await.expect("the set has one task") {
+            Ok(result) => result,
+            // The runtime is shutting down, and cancels the caller next.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            Err(error) => std::panic::resume_unwind(error.into_panic()),
+        }
     }
 }

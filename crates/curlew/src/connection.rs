@@ -241,9 +241,12 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
+    use curlew_protocol::admin::AdminRequest;
+    use futures_util::FutureExt;
     use serde_json::json;
 
     use super::*;
+    use crate::admin_session::AdminSession;
 
     const CLOCK_LEAD_MS: u64 = 600_000;
 
@@ -317,5 +320,21 @@ mod tests {
         let reply = client.call("getOne", &Payload::EMPTY_OBJECT, &CallOptions::default()).await.unwrap();
         assert_eq!(reply.result.unwrap().to_value::<u8>().unwrap(), 1);
         assert!(!is_early(&TokenKey::new(&secret), &connection.create_token().unwrap()));
+    }
+
+    #[test]
+    fn a_session_request_does_not_panic_when_its_runtime_shuts_down() {
+        // The runtime never runs the request, so nothing connects.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let endpoints = Endpoints::parse_with_ca_file(["http://127.0.0.1:0"], None).unwrap();
+        let connection =
+            Connection { endpoints, credential: Credential::Anonymous, timeout: Duration::from_secs(1) };
+        let session = AdminSession::new(connection).unwrap();
+        let mut request = Box::pin(session.send::<()>(AdminRequest::Verify {}));
+        let context = runtime.enter();
+        assert!(request.as_mut().now_or_never().is_none());
+        drop(context);
+        drop(runtime);
+        assert!(request.now_or_never().is_none());
     }
 }
