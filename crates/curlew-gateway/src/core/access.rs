@@ -39,7 +39,7 @@ impl Core {
             AccessResponse::Checked { id, verdicts } => {
                 let get_member = |key| {
                     let connection = self.rooms.get_membership(key).0;
-                    let refresh_position = self.connections[connection].get_recheck_start();
+                    let refresh_position = self.connections[connection].get_replaced_token_end();
                     let is_suspended = self.connections[connection].suspension.is_some();
                     Member {
                         connection,

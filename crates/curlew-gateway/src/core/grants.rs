@@ -62,7 +62,7 @@ pub(super) struct Member {
     pub connection: ConnectionId,
     pub has_unread: bool,
     pub is_suspended: bool,
-    /// The frontier when its token was replaced, until its rooms have been checked under the new one.
+    /// A version with every record from before its token was replaced, until its rooms have been checked under the new one.
     pub refresh_position: Option<Position>,
 }
 

@@ -240,7 +240,7 @@ impl Core {
             }
         }
         self.update_timer(id);
-        let kind = OperationKind::Recheck { since };
+        let kind = OperationKind::Recheck { since, replaced_token_end: version.position };
         self.enqueue_operation(id, Operation { kind, rooms: Vec::new() });
         self.handle_deferred_messages(id);
     }

@@ -53,6 +53,8 @@ pub(super) enum OperationKind {
     /// Checks the connection's rooms under its new identity, whose token arrived when the frontier was at `since`.
     Recheck {
         since: Position,
+        /// A version with every record that had committed by then. The frontier may have lacked some.
+        replaced_token_end: Position,
     },
 }
 
@@ -164,9 +166,20 @@ impl Connection {
             queue.waiting.front().map(|next| &next.kind),
         ];
         kinds.into_iter().find_map(|kind| match kind? {
-            OperationKind::Recheck { since } => Some(*since),
+            OperationKind::Recheck { since, .. } => Some(*since),
             _ => None,
         })
+    }
+
+    /// Returns a version with every record from before its token refreshes whose rechecks have not finished.
+    pub fn get_replaced_token_end(&self) -> Option<Position> {
+        let queue = self.operations.as_ref()?;
+        let waiting_kinds = queue.waiting.iter().map(|next| &next.kind).take_while(|kind| kind.is_recheck());
+        let get_end = |kind: &OperationKind| match kind {
+            OperationKind::Recheck { replaced_token_end, .. } => Some(*replaced_token_end),
+            _ => None,
+        };
+        queue.running.iter().map(|running| &running.kind).chain(waiting_kinds).filter_map(get_end).max()
     }
 
     pub fn get_operation_count(&self) -> usize {
@@ -303,7 +316,7 @@ impl Core {
         }
 
         // The version includes the hold: through `after`, or through the barrier that its absence causes.
-        let start = if let OperationKind::Recheck { since } = kind { since } else { frontier.position };
+        let start = if let OperationKind::Recheck { since, .. } = kind { since } else { frontier.position };
         let hold = connection.listener.position.max(start);
         let after = after.filter(|after| after.epoch == frontier.epoch);
         let after = after.map(|after| Cursor { position: after.position.max(hold), ..after });

@@ -373,7 +373,11 @@ fn token_refresh_checks_each_room_again_and_moves_the_expiry() {
     check_transcript(&mut simulation, 10, &["joined 0"]);
     simulation.send(0, ClientFrame::Authenticate { token: mint_ann_token(&[], 4).unwrap() });
     commit_records(&mut simulation, &["private", "a"]);
-    check_transcript(&mut simulation, 3_970, &["left private access_denied", "a 2", "authenticated"]);
+    check_transcript(
+        &mut simulation,
+        3_970,
+        &["gap private HistoryExpired 2", "left private access_denied", "a 2", "authenticated"],
+    );
     check_transcript(&mut simulation, 10, &["closed token_expired"]);
 }
 

@@ -362,6 +362,7 @@ fn waiting_joins_deliver_no_event_that_follows_a_refresh_which_refuses_its_room(
     let expected = [
         "private 100",
         "joined 100",
+        "gap private HistoryExpired 101",
         "left private access_denied",
         "authenticated",
         "authenticated",
@@ -449,12 +450,26 @@ fn upload_that_outlasts_its_token_gains_nothing_from_that_token() {
     simulation.send_bytes(0, &ClientFrame::Authenticate { token });
     let mut transcript = simulation.read_transcript(0, 100);
     transcript.sort();
-    assert_eq!(transcript, ["authenticated", "left private access_denied", "result 1"]);
+    assert_eq!(
+        transcript,
+        ["authenticated", "gap private HistoryExpired 1", "left private access_denied", "result 1"]
+    );
 
     let mut simulation = upload_past_expiry();
     let token = mint_token("bob", &["member"], START_UNIX_TIME_MS, HOUR);
     simulation.send_bytes(0, &ClientFrame::Authenticate { token });
     assert_eq!(simulation.read_transcript(0, 100), ["closed invalid_token"]);
+}
+
+#[test]
+fn refresh_that_loses_a_room_gives_a_gap_notice_for_earlier_events_that_the_stream_lacked() {
+    let mut simulation = start_listener(mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR), "private");
+    simulation.cluster.commit(&["private"], &json!(null));
+    simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
+    assert_eq!(
+        simulation.read_transcript(0, 300),
+        ["gap private HistoryExpired 1", "left private access_denied", "authenticated"]
+    );
 }
 
 #[test]
@@ -571,7 +586,10 @@ fn a_suspension_grants_no_later_event_to_the_join_or_the_recheck_that_it_interru
         let mut transcript = simulation.read_transcript(0, 100);
         transcript.sort();
         transcript.dedup();
-        assert_eq!(transcript, ["authenticated", "left private access_denied", "result 1"]);
+        assert_eq!(
+            transcript,
+            ["authenticated", "gap private HistoryExpired 1", "left private access_denied", "result 1"]
+        );
     }
 }
 
