@@ -49,7 +49,7 @@ pub(crate) struct Leadership {
     is_handing_over: bool,
     /// The cause of stepping down is [`Consensus::are_appends_lost`].
     has_lost_appends: bool,
-    /// [`Consensus::are_appends_in_transit`] at the last heartbeat.
+    /// [`Consensus::is_awaiting_appends`] as of the last heartbeat.
     is_awaiting_appends: bool,
 }
 
@@ -270,7 +270,8 @@ impl Consensus {
             self.become_follower(self.raft.term, raft::INVALID_ID);
             self.postpone_campaign();
         } else {
-            let is_awaiting_appends = self.are_appends_in_transit();
+            // A leader that has committed may hand over, since its successor's links may be faster.
+            let is_awaiting_appends = !self.raft.commit_to_current_term() && self.are_appends_in_transit();
             if let Some(leadership) = &mut self.leadership {
                 leadership.is_awaiting_appends = is_awaiting_appends;
             }
@@ -302,7 +303,7 @@ impl Consensus {
         follower.replication.get_append_state(self.run_time, self.raft.prs().get(id)?.matched)
     }
 
-    /// Returns whether this node leads, and its commits wait for appends whose timeouts still run. The caller must
+    /// Returns whether this leader's first commit waits for appends whose timeouts still run. The caller must
     /// not count that time towards [`Self::report_stall`], because a handover restarts the transfers and the timeouts.
     pub fn is_awaiting_appends(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| leadership.is_awaiting_appends)

@@ -156,6 +156,17 @@ fn leader_whose_entries_do_not_arrive_stays_if_its_followers_are_no_quorum() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the leader stays")]
+fn leader_is_replaced_if_one_follower_is_cut_off_from_it_and_the_other_gets_no_entries() {
+    let (mut cluster, [leader, follower, _]) = start_cluster::<3>();
+    let index = cluster.get_committed_index();
+    cluster.blocked_links.extend([(leader, follower), (follower, leader)]);
+    drop_entries_from(&mut cluster, leader);
+    run_load(&mut cluster, 30, |_| {});
+    assert!(cluster.get_committed_index() > index, "known issue: the leader stays");
+}
+
+#[test]
 fn leader_stays_while_all_disks_take_longer_than_an_appends_timeout() {
     let (mut cluster, [leader, ..]) = start_cluster::<5>();
     let index = cluster.get_committed_index();

@@ -1,5 +1,5 @@
-//! Detects a leader that commits nothing while work waits, for any cause but appends in transit, which have
-//! their own timeouts in consensus.
+//! Detects a leader that commits nothing while work waits, whatever the cause. Only the appends before a
+//! term's first commit are exempt. They have their own timeouts in consensus.
 //!
 //! A blocked thread cannot report its backlog, so the executor reports the opposite, and silence counts as
 //! waiting work.

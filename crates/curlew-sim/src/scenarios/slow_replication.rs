@@ -4,8 +4,13 @@ use super::{accept_job, ms, run_scenario};
 use crate::application::Mutation;
 use crate::network::{Closure, list_routes_between};
 
+/// Its record has 1.2 MB, which is too large to be compressed.
+fn create_large_mutation() -> Mutation {
+    Mutation::Post { zones: vec![0; 3], padding_bytes: 400_000 }
+}
+
 #[test]
-fn a_leader_stays_while_a_record_takes_over_five_seconds_to_reach_a_majority() {
+fn a_record_that_takes_over_five_seconds_to_reach_a_majority_commits_after_one_handover() {
     for unreachable_count in 0..3 {
         run_scenario::<5>(move |world, members @ [leader, ..]| {
             let closed_routes =
@@ -15,14 +20,12 @@ fn a_leader_stays_while_a_record_takes_over_five_seconds_to_reach_a_majority() {
             world.network.set_replication_rate(&slow_routes, Some(150_000.0));
             let term = world.get_node_status(leader).term;
 
-            // A record of over 1 MiB is not compressed.
-            let call =
-                world.start_mutation(leader, Mutation::Post { zones: vec![0; 3], padding_bytes: 400_000 });
+            let call = world.start_mutation(leader, create_large_mutation());
             world.run_for(ms(6000));
             assert!(!world.checker.has_committed(call));
             world.wait_until("the call has committed", |world| world.checker.has_committed(call));
             world.run_for(ms(2000));
-            assert_eq!(world.get_node_status(leader).term, term);
+            assert_eq!(world.get_node_status(leader).term.0, term.0 + 1);
 
             world.network.set_replication_rate(&slow_routes, None);
             world.open_routes(&closed_routes);
@@ -31,17 +34,35 @@ fn a_leader_stays_while_a_record_takes_over_five_seconds_to_reach_a_majority() {
 }
 
 #[test]
-fn a_leader_does_not_hand_over_within_a_zone_whose_entries_do_not_arrive_elsewhere() {
+fn a_zone_whose_entries_do_not_arrive_elsewhere_stops_leading_after_at_most_one_handover() {
     run_scenario::<5>(|world, members| {
         let (zone, others) = members.split_at(2);
         let routes = list_routes_between(zone, others);
         world.network.set_replication_rate(&routes, Some(0.01));
         let term = world.get_node_status(zone[0]).term;
 
-        let call = world.start_mutation(others[0], accept_job(0, 1));
+        // This call can time out, since two terms take over 10 s.
+        world.start_mutation(others[0], accept_job(0, 1));
+        world.run_for(ms(12_000));
+        let call = world.start_mutation(others[0], accept_job(1, 1));
+        world.run_for(ms(1000));
+        assert!(world.checker.has_committed(call));
+        // For a small record, the append's timeout can expire before the handover.
+        assert!(world.get_node_status(others[0]).term.0 <= term.0 + 2);
+
+        world.network.set_replication_rate(&routes, None);
+    });
+}
+
+#[test]
+fn a_leader_whose_own_links_are_slow_hands_over_after_five_seconds() {
+    run_scenario::<5>(|world, [leader, successor, others @ ..]| {
+        let routes = list_routes_between(&[leader], &others);
+        world.network.set_replication_rate(&routes, Some(70_000.0));
+        let call = world.start_mutation(leader, create_large_mutation());
         world.run_for(ms(8000));
         assert!(world.checker.has_committed(call));
-        assert_eq!(world.get_node_status(others[0]).term.0, term.0 + 1);
+        assert_eq!(world.find_leader(), Some(successor));
 
         world.network.set_replication_rate(&routes, None);
     });
