@@ -1,6 +1,6 @@
 //! Entries reach one follower at once and the other three slowly or never, while heartbeats reach all.
 
-use super::{accept_job, ms, run_scenario};
+use super::{ms, run_scenario};
 use crate::application::Mutation;
 use crate::network::{Closure, list_routes_between};
 
@@ -34,21 +34,20 @@ fn a_record_that_takes_over_five_seconds_to_reach_a_majority_commits_after_one_h
 }
 
 #[test]
-fn a_zone_whose_entries_do_not_arrive_elsewhere_stops_leading_after_at_most_one_handover() {
+fn a_zone_whose_entries_do_not_arrive_elsewhere_stops_leading_after_one_handover() {
     run_scenario::<5>(|world, members| {
         let (zone, others) = members.split_at(2);
         let routes = list_routes_between(zone, others);
         world.network.set_replication_rate(&routes, Some(0.01));
         let term = world.get_node_status(zone[0]).term;
 
-        // This call can time out, since two terms take over 10 s.
-        world.start_mutation(others[0], accept_job(0, 1));
-        world.run_for(ms(12_000));
-        let call = world.start_mutation(others[0], accept_job(1, 1));
+        // The handover comes after 5 s, and the successor's timeout for this record is 23 s.
+        world.start_mutation(others[0], create_large_mutation());
+        world.run_for(ms(31_000));
+        let call = world.start_mutation(others[0], create_large_mutation());
         world.run_for(ms(1000));
         assert!(world.checker.has_committed(call));
-        // For a small record, the append's timeout can expire before the handover.
-        assert!(world.get_node_status(others[0]).term.0 <= term.0 + 2);
+        assert_eq!(world.get_node_status(others[0]).term.0, term.0 + 2);
 
         world.network.set_replication_rate(&routes, None);
     });
