@@ -393,7 +393,7 @@ impl HttpClient {
                 || (may_have_run && !request.is_idempotent)
                 || (!has_connected && round_count > 0)
                 || Instant::now() + delay >= deadline
-                || start.elapsed() + delay + upload_time >= MAX_TIMEOUT
+                || (may_have_run && start.elapsed() + delay + upload_time >= MAX_TIMEOUT)
             {
                 return report_failure(failure, may_have_run);
             }

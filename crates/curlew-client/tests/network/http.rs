@@ -193,6 +193,19 @@ async fn client_whose_clocks_stood_still_does_not_retry() {
 }
 
 #[tokio::test]
+async fn large_deploy_is_retried_only_if_it_has_not_run() {
+    let arguments = Payload::from_value(&serde_json::json!({ "code": "x".repeat(10 << 20) })).unwrap();
+    for (behaviour, expected_request_count) in
+        [(Behaviour::Refuse(SystemCode::Unavailable), 2), (Behaviour::DropConnection, 1)]
+    {
+        let (client, requests) = start_servers(&[behaviour, Behaviour::Succeed]).await;
+        let reply = client.call("$deploy", &arguments, &CallOptions::default()).await;
+        assert_eq!(requests.lock().unwrap().len(), expected_request_count);
+        assert_eq!(reply.is_ok_and(|reply| reply.result.is_ok()), expected_request_count == 2);
+    }
+}
+
+#[tokio::test]
 async fn large_deploy_may_spend_its_remaining_retry_time_on_its_upload() {
     let arguments = Payload::from_value(&serde_json::json!({ "code": "x".repeat(5 << 20) })).unwrap();
     for (key, age_s, expected_minutes) in
