@@ -20,3 +20,4 @@ A model of 1,500 random sequences of `open`, start, `mutate` and `close` lost no
 **Cost.** One more read before such a client's first write, and larger request ids. The format is the same.
 
 **Tests.** In `test/unit/restored-state.test.ts`: "the mutations of the client of store N of two go first if it closes", and "the mutations of a client that ran during open go first".
+"known issue: a closed client's mutations go first despite an open before the next one's first write" is expected to fail.

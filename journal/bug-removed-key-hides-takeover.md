@@ -15,3 +15,4 @@ That transaction now also returns the copy that it replaces. If the copy has new
 **Cost.** At most one more transaction for each removal. The random ids of up to 64 earlier owners stay in IndexedDB. The format is the same.
 
 **Test.** "a tab learns of a takeover although the key was removed before its next read", in `test/cluster/browser-storage.test.ts`.
+"known issue: a client learns of a takeover although the key was deleted from the storage", in `test/unit/restored-state.test.ts`, is expected to fail.

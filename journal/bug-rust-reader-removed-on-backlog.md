@@ -26,3 +26,6 @@ Three nodes, a resume into 200,000 events, `max_buffered_items` of 8,192, and de
 
 **Tests.** `reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue` and `slow_reader_is_removed_and_does_not_throttle_the_connection`, in `crates/curlew-client/tests/network/websocket.rs`.
 The first fails without the fix, and the second with the first attempt.
+
+**What remains.** An independent model tester showed that an unread subscription spends the whole budget, so a fast reader beside it was removed in 6 of 6 runs. At a load average of 80, 1 of 13 was removed without one.
+A budget for each subscription was not taken: 100 unread ones would delay replies by 20 s. `fast_reader_gets_its_backlog_beside_an_unread_subscription` is expected to fail.

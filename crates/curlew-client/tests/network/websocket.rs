@@ -132,19 +132,28 @@ const BACKLOG_RECORD_COUNT: u64 = 40;
 const EVENTS_PER_RECORD: u32 = 300;
 
 fn list_backlog_positions() -> impl Iterator<Item = (Seq, u32)> {
-    (2..2 + BACKLOG_RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)))
+    (3..3 + BACKLOG_RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)))
 }
 
 /// Sends a backlog of 12 times `max_buffered_items` to a reader that blocks its thread for `time_per_event`.
-/// Returns whether it got every event.
-async fn read_backlog(time_per_event: Duration) -> bool {
+/// Returns whether it got every event. With `has_unread_subscription`, another subscription overflows first.
+async fn read_backlog(time_per_event: Duration, has_unread_subscription: bool) -> bool {
     let (client, listener) =
         start_client(ClientOptions { max_buffered_items: 1_000, ..Default::default() }).await;
     let subscription = client.join(vec!["a".into()], None);
+    let _unread_subscription = client.join(vec!["b".into()], None);
     let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
-    let Some(ClientFrame::Join { id, .. }) = peer.receive_frame().await else { panic!("no join") };
-    peer.send_frame(ServerFrame::Joined { id, result: None, field_types: None, seq: SEQ, cursor: CURSOR })
+    for _ in 0..2 {
+        let Some(ClientFrame::Join { id, .. }) = peer.receive_frame().await else { panic!("no join") };
+        peer.send_frame(ServerFrame::Joined {
+            id,
+            result: None,
+            field_types: None,
+            seq: SEQ,
+            cursor: CURSOR,
+        })
         .await;
+    }
     let mut subscription = subscription.await.unwrap();
     let reader = tokio::spawn(async move {
         for (seq, index) in list_backlog_positions() {
@@ -157,6 +166,11 @@ async fn read_backlog(time_per_event: Duration) -> bool {
         }
         true
     });
+    if has_unread_subscription {
+        let items =
+            (0..2_000).map(|index| EventItem(Seq(2), index, "changed".into(), Payload::NULL)).collect();
+        peer.send_frame(ServerFrame::Events { room: "b".into(), items, partial: false }).await;
+    }
     let items = list_backlog_positions()
         .map(|(seq, index)| EventItem(seq, index, "changed".into(), Payload::NULL))
         .collect();
@@ -170,7 +184,7 @@ async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
     const MAX_READER_WAIT: Duration = Duration::from_millis(200);
     for _ in 0..10 {
         let start = Instant::now();
-        if read_backlog(Duration::ZERO).await {
+        if read_backlog(Duration::ZERO, false).await {
             return;
         }
         assert!(start.elapsed() >= MAX_READER_WAIT, "the subscription ended without a stall");
@@ -179,8 +193,17 @@ async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the fast reader was removed")]
+async fn fast_reader_gets_its_backlog_beside_an_unread_subscription() {
+    // A stall of this thread can renew the client's budget, so one run is not enough.
+    for _ in 0..5 {
+        assert!(read_backlog(Duration::ZERO, true).await, "known issue: the fast reader was removed");
+    }
+}
+
+#[tokio::test]
 async fn slow_reader_is_removed_and_does_not_throttle_the_connection() {
-    assert!(!read_backlog(Duration::from_millis(1)).await, "the client waited for the reader");
+    assert!(!read_backlog(Duration::from_millis(1), false).await, "the client waited for the reader");
 }
 
 #[tokio::test]

@@ -426,15 +426,20 @@ test.for(["succeeds", "fails"])(
   },
 );
 
-test("a client recovers the mutations that a store without a client was taking over at its start", async () => {
-  const storage = new TestStorage();
-  await saveAndClose(await startAnn(storage), "saved");
-  const store = await ClientStore.open(storage, "key");
+/** Opens a store that gets no client, and whose write takes 20 ms. */
+function startSlowOpen(storage: TestStorage): void {
   vi.spyOn(storage, "setItem").mockImplementationOnce(async (_key, text) => {
     await new Promise((resolve) => setTimeout(resolve, 20));
     storage.text = text;
   });
   ClientStore.open(storage, "key");
+}
+
+test("a client recovers the mutations that a store without a client was taking over at its start", async () => {
+  const storage = new TestStorage();
+  await saveAndClose(await startAnn(storage), "saved");
+  const store = await ClientStore.open(storage, "key");
+  startSlowOpen(storage);
   await vi.advanceTimersByTimeAsync(10);
   const harness = startAnnWithStore(store);
   await vi.advanceTimersByTimeAsync(2 * POLL_MS);
@@ -449,4 +454,30 @@ test.fails("known issue: a client recovers the mutations that another process to
   await ClientStore.open(shareStorage(storage), "key");
   await vi.advanceTimersByTimeAsync(2 * POLL_MS);
   expect(await commitNames(harness)).toEqual(["saved"]);
+});
+
+test.fails("known issue: a closed client's mutations go first despite an open before the next one's first write", async () => {
+  const storage = new TestStorage();
+  const earlierHarness = await startAnn(storage);
+  const store = await ClientStore.open(storage, "key");
+  await saveAndClose(earlierHarness, "saved");
+  const harness = startAnnWithStore(store);
+  settleCall(harness.client.mutate("own"));
+  startSlowOpen(storage);
+  await vi.advanceTimersByTimeAsync(2 * POLL_MS);
+  expect(await commitNames(harness)).toEqual(["saved", "own"]);
+});
+
+test.fails("known issue: a client learns of a takeover although the key was deleted from the storage", async () => {
+  const storage = new TestStorage();
+  const { client } = await startAnn(storage);
+  const outcome = client.mutate("saved", {}, { timeoutMs: 5_000 }).catch((error) => error.outcome);
+  await vi.advanceTimersByTimeAsync(10);
+  const otherHarness = await startAnn(shareStorage(storage));
+  const committedNames = await commitNames(otherHarness);
+  otherHarness.client.close();
+  await vi.advanceTimersByTimeAsync(100);
+  storage.text = null;
+  await vi.advanceTimersByTimeAsync(6_000);
+  expect([committedNames, await outcome]).toEqual([["saved"], "unknown"]);
 });
