@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use curlew_types::Term;
+
 use crate::coverage::Path;
 use crate::host::{MAX_CLOCK_ERROR_MS, parse_host};
 use crate::world::{HostId, World};
@@ -43,8 +45,17 @@ impl World {
     }
 
     /// Checks that a fault explains why `leader`, which took writes at its last status, has stepped down or hands over.
-    pub fn check_end_of_leadership(&self, leader: HostId) {
+    /// If `new_term` deposes it, the fault must explain the start of that term, which a partition may have hidden since.
+    pub fn check_end_of_leadership(&self, leader: HostId, new_term: Term) {
+        let is_deposed = self.servers[leader].get_status().is_some_and(|status| status.term < new_term);
+        let get_term_start = |&host: &HostId| {
+            let observations = &self.servers[host].get_replica()?.observations;
+            (is_deposed && observations.status.as_ref()?.term == new_term)
+                .then_some(observations.term_changed_at)
+        };
+        let caused_at = self.faults.members.iter().filter_map(get_term_start).min().unwrap_or(self.now);
         let steady_time = self.measure_steady_time(leader, |_| true).unwrap_or_default();
+        let steady_time = steady_time.saturating_sub(self.now - caused_at);
         assert!(
             steady_time < SETTLING_TIME || self.now < self.network.datagrams_released_at + HELD_VOTE_TIME,
             "n{leader} lost its leadership, although it had a healthy majority for {steady_time:?}"

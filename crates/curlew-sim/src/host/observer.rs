@@ -30,6 +30,8 @@ pub(crate) struct Observations {
     pub status: Option<Status>,
     /// When it last changed its role, its reason for not being ready, or whether it takes writes.
     pub settled_at: Duration,
+    /// When it first reported its current term.
+    pub term_changed_at: Duration,
     /// When it was last the only voter, and so a majority by itself.
     pub sole_voter_at: Duration,
     pub waiting_tasks: WaitingTasks,
@@ -153,7 +155,7 @@ impl World {
         let writable_term = replica.observations.status.as_ref().and_then(get_writable_term);
         let has_changed = writable_term != get_writable_term(&status);
         if writable_term.is_some() && has_changed {
-            self.check_end_of_leadership(host);
+            self.check_end_of_leadership(host, status.term);
         }
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         if has_changed {
@@ -161,6 +163,9 @@ impl World {
         }
         let previous = replica.observations.status.take();
         let previous = previous.as_ref();
+        if previous.is_none_or(|previous| previous.term != status.term) {
+            replica.observations.term_changed_at = self.now;
+        }
         let count_voters =
             |status: &Status| status.membership.get_members().filter(|member| member.is_voter).count();
         if previous.is_some_and(|status| status.role == Role::Leader && count_voters(status) == 1) {
