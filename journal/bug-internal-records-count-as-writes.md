@@ -7,13 +7,15 @@ or after an upgrade, a change of `--memory-limit`, or `curlew verify`.
 
 **Cause.** Their leader committed a time record, a size limit or a verify marker. Consensus takes each entry with data for a write.
 
-**Fix.** The executor adds those records only under a lease of 500 ms. The driver renews it while the history has had no outage since its last write, or every member answers. A mutation's arrival renews it too,
-because a full outcome table refuses calls until time records have emptied it. A waiting size limit precedes the first call or task.
+**Fix.** The executor adds those records only under a lease of 500 ms. The driver renews it while the history has had no outage since its last write, or every member answers. A refusal for a full outcome table
+renews it too, because only time records empty that table.
+
+**What failed.** At first any mutation's arrival renewed the lease. A third independent model tester then caused the same rivalry with one retry, or one call with invalid arguments.
 
 **Rejected.** A flag in the permit: a paused leader keeps its permit, and its executor can run before its driver. A new kind of log entry: it changes a stored format.
 
 **Cost.** After an outage or a recovery, until the first write or until every member answers, no event or outcome is removed, a new size limit does not show, and `curlew verify` prints no hash.
-It failed in that state before, but with the hashes of the other members. A mutation that is refused, or answered from its stored outcome, can still cause a record.
+It failed in that state before, but with the hashes of the other members. The first writes are judged by the old size limit.
 
-**Tests.** `internal_records_wait_for_a_lease_or_a_mutation` in `replica`, and in the simulator `a_restarted_majority_commits_no_time_record_while_a_member_is_silent` and
+**Tests.** `internal_records_wait_for_a_lease` and `full_outcome_table_drains_without_a_lease_from_the_driver` in `replica`, and in the simulator `a_restarted_majority_commits_no_time_record_while_a_member_is_silent` and
 `a_paused_majority_commits_no_time_record_while_a_member_is_silent`.

@@ -52,7 +52,8 @@ use crate::{
 
 const MAX_QUEUED_MARKERS: usize = 64;
 
-/// How long time records, size limits and verify markers are allowed after the driver's renewal or a mutation's arrival.
+/// How long time records, size limits and verify markers are allowed after the driver's renewal or a refusal for a full
+/// outcome table.
 const INTERNAL_RECORD_LEASE_DURATION: Duration = Duration::from_millis(500);
 
 /// An input of the [`Executor`].
@@ -225,10 +226,9 @@ impl Executor {
             advance => return advance == DeployAdvance::Recorded,
         }
         let has_lease = now < self.internal_record_lease_end;
-        let has_work = next_item.is_some() || !self.scheduler.slow_calls.is_empty();
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
-        } else if let Some(limit) = self.size_limit.take_if(|_| has_lease || has_work) {
+        } else if let Some(limit) = self.size_limit.take_if(|_| has_lease) {
             overlay.commit_size_limit(time_ms, limit);
         } else if let Some((call, turn)) = self.scheduler.slow_calls.pop_turn(
             now,
@@ -286,8 +286,6 @@ impl StateMachine for Executor {
             }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
             ExecutorInput::Calls(calls) => {
-                // They may be refused until time records have removed the expired outcomes.
-                self.renew_internal_record_lease(now.monotonic);
                 calls.into_iter().for_each(|call| self.scheduler.calls.push(call, outbox))
             }
             ExecutorInput::SlowCallFinished(result) => {
@@ -332,6 +330,10 @@ impl StateMachine for Executor {
             return Some(now);
         }
         let has_executed = self.execute_next(now, clock.to_time_ms(now), outbox);
+        // Such refusals continue until time records have removed the expired outcomes.
+        if std::mem::take(&mut self.scheduler.has_found_outcome_table_full) {
+            self.renew_internal_record_lease(now);
+        }
         let Phase::Running(pipeline) = &mut self.phase else { return None };
         if has_executed {
             pipeline.note_record(now);

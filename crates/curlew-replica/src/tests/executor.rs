@@ -312,33 +312,52 @@ fn a_backlog_advances_although_each_woken_worker_preempts_the_executor() {
     assert_eq!(leader.committed.len(), 1_000, "after {:?}", leader.now);
 }
 
+/// Runs `leader` until it is idle, and returns the records that it has committed since the last call.
+fn take_records(leader: &mut Leader) -> Vec<String> {
+    (0..20).for_each(|_| leader.run_step(Duration::ZERO));
+    std::mem::take(&mut leader.committed)
+}
+
 #[test]
-fn internal_records_wait_for_a_lease_or_a_mutation() {
-    for is_renewed_by_call in [false, true] {
-        let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
-        leader.grant_permit();
-        leader.send_call("noop", 1);
-        let take_records = |leader: &mut Leader| {
-            leader.send_input(ExecutorInput::CommitMarker(1));
-            (0..20).for_each(|_| leader.run_step(Duration::ZERO));
-            std::mem::take(&mut leader.committed)
-        };
-        let marker = "VerifyMarker { id: 1 }";
-        assert_eq!(take_records(&mut leader), [marker, "noop"]);
+fn internal_records_wait_for_a_lease() {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+    leader.grant_permit();
+    leader.send_call("noop", 1);
+    assert_eq!(take_records(&mut leader), ["noop"]);
 
-        // The outcome expires during a pause, which also delays a renewal.
-        leader.now += Duration::from_secs(86_400);
-        leader.send_input(ExecutorInput::RenewInternalRecordLease(Duration::ZERO));
-        let limit = curlew_state::SizeLimit { max_data_bytes: 1 << 30, memory_bytes: 8 << 30 };
-        leader.send_input(ExecutorInput::SetSizeLimit(limit));
-        assert_eq!(take_records(&mut leader), [""; 0]);
+    // The outcome expires during a pause, which also delays a renewal and a retry.
+    leader.now += Duration::from_secs(86_400);
+    leader.send_input(ExecutorInput::RenewInternalRecordLease(Duration::ZERO));
+    leader.send_call("noop", 1);
+    let limit = curlew_state::SizeLimit { max_data_bytes: 1 << 30, memory_bytes: 8 << 30 };
+    leader.send_input(ExecutorInput::SetSizeLimit(limit));
+    leader.send_input(ExecutorInput::CommitMarker(1));
+    assert_eq!(take_records(&mut leader), [""; 0]);
 
-        if is_renewed_by_call {
-            leader.send_call("noop", 2);
-        } else {
-            leader.send_input(ExecutorInput::RenewInternalRecordLease(leader.now));
-        }
-        assert_eq!(take_records(&mut leader)[..2], [marker, "Time"]);
-        assert_eq!(leader.state.publish().size_limit(), limit);
+    leader.send_input(ExecutorInput::RenewInternalRecordLease(leader.now));
+    leader.send_input(ExecutorInput::CommitMarker(1));
+    assert_eq!(take_records(&mut leader), ["VerifyMarker { id: 1 }", "Time"]);
+    assert_eq!(leader.state.publish().size_limit(), limit);
+}
+
+#[test]
+fn full_outcome_table_drains_without_a_lease_from_the_driver() {
+    let mut state = State::new();
+    state.set_epoch(
+        super::EPOCH,
+        curlew_state::StateConfig {
+            max_outcome_bytes_per_subject: 1,
+            ..curlew_state::StateConfig::default()
+        },
+    );
+    let mut leader = Leader::new(super::deploy_with_prefix(state, "", 0), Duration::ZERO, 1);
+    leader.grant_permit();
+    // The deploy's outcome fills the share.
+    leader.now += Duration::from_secs(86_400);
+    for (call_id, expected) in [(1, "Time"), (2, "noop")] {
+        let mut call = create_call("noop", call_id);
+        call.first_sent_ms += leader.now.as_millis() as u64;
+        leader.send_input(ExecutorInput::Calls(vec![receive_call(leader.now, call)]));
+        assert_eq!(take_records(&mut leader), [expected], "call {call_id}");
     }
 }
