@@ -27,7 +27,9 @@ Each verdict also cost the gateway a pass over the listener's 2,048 unread rooms
 The limit on watches stays, since one user could exhaust a node's memory without it.
 
 **Cost.** A hold is larger by its caller's name, and each caller with a queued check has a B-tree. After a node postpones all requests, up to 512 checks go in requests of one caller each.
-Background checks wait while a backlog of urgent ones lasts, as before. Speed was not measured.
+Background checks wait while a backlog of urgent ones lasts, as before.
+While other callers fill all 16 requests, a subject with many memberships gets 32 checks for each round trip. An independent model tester ran 1,500 users and 1,000 connections of one subject, with a round trip of 40 ms
+and a rule whose row was written ten times a second. That subject's median delay rose from 94 to 164 ms to 604 to 1,150 ms in three runs, and the users' fell, as from 103 to 74 ms.
 
 **Tests.** `security::slow_access::an_event_waits_for_no_backlog_of_another_callers_slow_checks` fails without the fix. `grants::tests` covers unwatched memberships, postponement and full requests.
 
