@@ -184,6 +184,10 @@ fn large_queries_that_wait_for_a_barrier_fill_only_their_callers_share() {
 
 /// Returns whether `request` is allowed, and the barriers that it took, on a node that applies `committed` only for a barrier.
 fn check_access_on_stale_node(request: LinkRequest, committed: &Version) -> (bool, usize) {
+    let check_count = match &request {
+        LinkRequest::Access(AccessRequest::Check { checks, .. }) => checks.len(),
+        _ => 0,
+    };
     let mut router = start_router();
     let queue = router.get_receiver().get_query_queue().clone();
     let mut worker = QueryWorker::new(queue, create_interpreter(Rc::default()), [0; 32]);
@@ -207,6 +211,7 @@ fn check_access_on_stale_node(request: LinkRequest, committed: &Version) -> (boo
                     return (result.unwrap().refused.is_empty(), barrier_count);
                 }
                 Output::Link(_, LinkResponse::Access(AccessResponse::Checked { verdicts, .. })) => {
+                    assert_eq!(verdicts.len(), check_count);
                     return match verdicts[..] {
                         [AccessVerdict::Watched, ..] => (true, barrier_count),
                         [AccessVerdict::Refused(..), ..] => (false, barrier_count),

@@ -102,6 +102,10 @@ impl Checker {
         self.epochs.len()
     }
 
+    pub fn has_later_epoch(&self, epoch: Epoch) -> bool {
+        self.epochs.values().max() > self.epochs.get(&epoch)
+    }
+
     #[cfg(test)]
     pub fn get_last_seq(&self, epoch: Epoch) -> Seq {
         self.get_history(epoch).get_last_seq()

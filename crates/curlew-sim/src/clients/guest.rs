@@ -80,7 +80,7 @@ impl World {
                 }
                 // The `seq` of a later epoch's notice can precede records that the recovery has lost.
                 let may_have_later_epoch_gap = guest.joined_seq.is_none()
-                    && self.checker.count_epochs() > 1
+                    && self.checker.has_later_epoch(stream.cursor.epoch)
                     && guest.resume_gap_rooms.iter().any(|gap_room| **gap_room == *room);
                 if !has_gap && !may_have_later_epoch_gap {
                     let joined_seq = guest.joined_seq.unwrap_or(stream.cursor.position.seq);
