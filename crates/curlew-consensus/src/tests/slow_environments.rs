@@ -51,12 +51,22 @@ fn followers_stay_ready_on_long_links_and_stop_within_a_second_of_a_partition() 
     for round_trip_ms in [450, 700, 900] {
         let mut cluster = start_cluster_on_long_links(round_trip_ms);
         run_load(&mut cluster, 10, |cluster| assert!((0..5).all(|index| cluster.is_ready(index))));
-
-        let minority = [cluster.get_leader(), (cluster.get_leader() + 1) % 5];
-        cluster.isolate(&minority);
-        cluster.run_for(seconds(1));
-        assert!(minority.iter().all(|&index| !cluster.get_status(index).has_majority));
+        check_minority_stops(&mut cluster);
     }
+}
+
+#[test]
+fn nodes_stop_within_a_second_of_a_partition_on_round_trips_just_below_a_second() {
+    for round_trip_ms in [950, 996] {
+        check_minority_stops(&mut start_cluster_on_long_links(round_trip_ms));
+    }
+}
+
+fn check_minority_stops(cluster: &mut Cluster) {
+    let minority = [cluster.get_leader(), (cluster.get_leader() + 1) % 5];
+    cluster.isolate(&minority);
+    cluster.run_for(seconds(1));
+    assert!(minority.iter().all(|&index| !cluster.get_status(index).has_majority));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Entries reach one follower at once and the other three slowly or never, while heartbeats reach all.
 
-use super::{ms, run_scenario};
+use super::{accept_job, ms, run_scenario};
 use crate::application::Mutation;
 use crate::network::{Closure, list_routes_between};
 
@@ -35,22 +35,26 @@ fn a_record_that_takes_over_five_seconds_to_reach_a_majority_commits_after_one_h
 
 #[test]
 fn a_zone_whose_entries_do_not_arrive_elsewhere_stops_leading_after_one_handover() {
-    run_scenario::<5>(|world, members| {
-        let (zone, others) = members.split_at(2);
-        let routes = list_routes_between(zone, others);
-        world.network.set_replication_rate(&routes, Some(0.01));
-        let term = world.get_node_status(zone[0]).term;
+    // The handover comes after 5 s, and the successor's timeout for the large record is 23 s.
+    // The timeout for the small record can expire before the handover.
+    for (is_large, max_stall_ms, min_term_count) in [(true, 31_000, 2), (false, 12_000, 1)] {
+        run_scenario::<5>(move |world, members| {
+            let (zone, others) = members.split_at(2);
+            let routes = list_routes_between(zone, others);
+            world.network.set_replication_rate(&routes, Some(0.01));
+            let term = world.get_node_status(zone[0]).term;
 
-        // The handover comes after 5 s, and the successor's timeout for this record is 23 s.
-        world.start_mutation(others[0], create_large_mutation());
-        world.run_for(ms(31_000));
-        let call = world.start_mutation(others[0], create_large_mutation());
-        world.run_for(ms(1000));
-        assert!(world.checker.has_committed(call));
-        assert_eq!(world.get_node_status(others[0]).term.0, term.0 + 2);
+            world
+                .start_mutation(others[0], if is_large { create_large_mutation() } else { accept_job(0, 1) });
+            world.run_for(ms(max_stall_ms));
+            let call = world.start_mutation(others[0], create_large_mutation());
+            world.run_for(ms(1000));
+            assert!(world.checker.has_committed(call));
+            assert!((min_term_count..=2).contains(&(world.get_node_status(others[0]).term.0 - term.0)));
 
-        world.network.set_replication_rate(&routes, None);
-    });
+            world.network.set_replication_rate(&routes, None);
+        });
+    }
 }
 
 #[test]
