@@ -17,5 +17,7 @@ renews it too, because only time records empty that table.
 **Cost.** After an outage or a recovery, until the first write or until every member answers, no event or outcome is removed, a new size limit does not show, and `curlew verify` prints no hash.
 It failed in that state before, but with the hashes of the other members. The first writes are judged by the old size limit.
 
+**What remains,** by a model's reading. A deploy's backfill continues without the lease. The lease also ignores a silent node that was removed, which may hold a recovery.
+
 **Tests.** `internal_records_wait_for_a_lease` and `full_outcome_table_drains_without_a_lease_from_the_driver` in `replica`, and in the simulator `a_restarted_majority_commits_no_time_record_while_a_member_is_silent` and
 `a_paused_majority_commits_no_time_record_while_a_member_is_silent`.

@@ -175,3 +175,28 @@ The reader also turned off 36 parts of the Rust fixes, one at a time, and ran th
 | A caller gets only a share of the subscriptions | None: 2ded37a has removed that limit. |
 | Only an occurrence inside the delayed period catches up | None is scripted. The simulator's model has that rule, but no seed was shown to reach it. |
 | Earlier writes do not count in a scan of a past state | None was added. The switch undid only half of the fix, and `a_past_state_outlasts_many_earlier_writes_…` was an expected failure before it. |
+
+## A reading of the changes since b482f30
+
+This is a model review. Its reader wrote none of these changes, and also read 9493a4c, 688178e and 2ded37a, which had no reader. Nobody else has checked its four corrections.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| A guest's gap notice from a later epoch (9493a4c) | Too loose, and narrowed | The old check was wrong, but any resume was excused once a run had two epochs. An epoch must now follow that of the guest's cursor. |
+| The search for a guest's withdrawal (7961a73) | Justified, and looser | Another room's events can move the cursor past the withdrawal, so the old check demanded events that followed it. If access is withdrawn, restored and withdrawn again after the room's last delivered event, the check cannot tell which withdrawal the gateway saw, and accepts the first. |
+| `check_access_on_stale_node` (00e87d9) | Weakened, and restored | It accepted any number of further verdicts. It now requires one for each check. |
+| `followers_stay_ready_on_long_links_…` (16aec9d) | Weaker, and partly restored | Readiness at 950 and 996 ms is now an expected failure, because [its fix broke P5](bug-long-links-fail-calls.md). The partition at those round trips was dropped with it, and has a test again. |
+| The zone scenario in `slow_replication` (eb1e7e4) | Weakened, and restored | A large record replaced the small one. It now runs both. |
+| The bounds in `slow_replication` (48b964c) | Looser, as the cost of a fix | The slow record takes one election in place of none. The zone takes 12 s and up to two, in place of 8 s and one, and its first call may time out. The old bounds held only with a rule that [stalled other clusters for over a minute](bug-leader-without-entries-keeps-leading.md). |
+| `reader_that_keeps_reading_gets_a_backlog_…` (b12e5b7) | Weaker, as the cost of a fix | It has ten attempts, and a failure counts only within 200 ms. So it misses a rare late removal. The old test held only while a slow reader could delay replies without limit. The removal after a stall is a known issue. |
+| `check_rivalry` (8a67488) | Justified, and looser | The old check refused a node that kept writes which may have been acknowledged. The exception needs a write that the harness proposed, and has a test in each direction. |
+| The expected failures for seeds 5546 and 8668 (8a67488) | As strict | Scripted tests replace them, and every simulated cluster now checks that no two histories share an id. |
+| Four transcripts of a token refresh (0549f9d) | As strict | Each is exact, has one more gap notice, and still has no event of the lost room after the refresh. |
+| `a_stolen_gateway_credential_claims_no_identity_…` (f9fe425) | As strict | Both forged tokens are still refused with one exact code, which is now `token_expired`. |
+| `every_postponed_check_gets_a_verdict_…` (688178e, 00e87d9) | Stricter | The first commit only added it. The second keeps its counts, and adds callers. |
+| Three gateway tests of refused subscriptions, and the expected failure of one link's share (2ded37a) | Justified | The protocol has no refusal left. The model of `Unsubscribe` is exact again. |
+| Two tests of the limit on subscriptions (2ded37a) | Weaker, with the limit's removal | The bound on memory is an expected failure again. Another caller's join must still succeed, under a larger load. |
+| Two console tests (c8c7d95, a927ca1) | As strict | One clock could precede the rounded expiry, and one read preceded its banner. The assertions and timeouts are the same. |
+| `an_unknown_version_is_refused_by_name`, `BlockingProxy`, `startSlowOpen` and the simulator's rate limit | As strict | Version 9 now exists. The others change nothing for the tests that used them. |
+
+Each row of the README's known issues has a journal entry. Each has an expected failure, except the two that only the benchmark shows, and each expected failure has a row.
