@@ -11,6 +11,7 @@ or after an upgrade, a change of `--memory-limit`, or `curlew verify`.
 renews it too, because only time records empty that table.
 
 **What failed.** At first any mutation's arrival renewed the lease. A third independent model tester then caused the same rivalry with one retry, or one call with invalid arguments.
+It also saw `curlew verify` retry for a minute and hide the reason. With a leader, that refusal is now `failed_precondition` (`uncommitted_marker_is_a_temporary_error_only_without_a_leader`).
 
 **Rejected.** A flag in the permit: a paused leader keeps its permit, and its executor can run before its driver. A new kind of log entry: it changes a stored format.
 

@@ -131,7 +131,9 @@ impl Verifications {
                 Phase::Committing { .. } if is_overdue => {
                     let message = "the marker record did not commit; after an outage or a recovery, it needs a \
                                    write or an answer from every member";
-                    let error = CallError::system(SystemCode::Unavailable, message);
+                    // A client retries `Unavailable` until its own timeout, and then reports only that.
+                    let code = leader.map_or(SystemCode::Unavailable, |_| SystemCode::FailedPrecondition);
+                    let error = CallError::system(code, message);
                     outbox.refuse_admin(request.address, error);
                     false
                 }
@@ -157,5 +159,27 @@ impl Verifications {
                 }
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_protocol::link::LinkResponse;
+
+    use super::*;
+    use crate::LinkId;
+
+    #[test]
+    fn uncommitted_marker_is_a_temporary_error_only_without_a_leader() {
+        for leader in [None, Some(NodeName::from("n2"))] {
+            let (mut verifications, mut outbox) = (Verifications::default(), Outbox::new("n1".into()));
+            verifications.start(Duration::ZERO, ReplyAddress::new(LinkId(1), 1), 1, &mut outbox);
+            verifications.tick(TIMEOUT, leader.as_ref(), &[], &mut outbox);
+            let Some(Output::Link(_, LinkResponse::Admin { result: Err(error), .. })) = outbox.drain().next()
+            else {
+                panic!("the request was not refused after {TIMEOUT:?}");
+            };
+            assert_eq!(error.is_temporary(), leader.is_none());
+        }
     }
 }
