@@ -1,10 +1,13 @@
-# A deploy of over 9.8 MB had one attempt
+# A large deploy made only one attempt
 
-**Found by** an independent model tester of the gateways. `curlew deploy` failed whenever its first URL was down. a382b02 has it too.
+**Found by** an independent model tester.
 
-**Cause.** `HttpClient` sent no retry whose upload at 32 KiB/s would end over 5 min after the first attempt, whose outcome could have expired by then. At that size, the upload alone takes longer.
+**How it showed.** `curlew deploy` of over 9.8 MB failed with "cannot connect" whenever its first URL was down.
 
-**Fix.** While no attempt may have run, it retries for the client's timeout at any size. `large_deploy_is_retried_after_an_attempt_that_did_not_run` fails without the fix.
+**Cause.** `HttpClient` makes no retry whose upload, at 32 KiB/s, could end over 5 minutes after the call's start, since an earlier attempt's outcome must still be stored. At that size the estimate alone passes the limit.
 
-**Open.** After an attempt that may have run, it still ends with an unknown outcome. A gateway of a382b02 ignores `Curlew-Sent-Ms`, so only this limit keeps a slow retry from committing again there.
-`large_deploy_is_retried_after_a_lost_response` is expected to fail.
+**Fix.** The rule applies only after an attempt that may have run. Such a deploy still ends as `unknown` after a lost response.
+
+**Cost.** It can now be retried for up to 5 minutes while the cluster refuses it, as a slightly smaller one is.
+
+**Test.** `large_deploy_is_retried_only_if_it_has_not_run`, in `crates/curlew-client/tests/network/http.rs`.

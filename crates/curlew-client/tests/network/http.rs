@@ -205,30 +205,9 @@ async fn large_deploy_is_retried_only_if_it_has_not_run() {
     }
 }
 
-fn create_large_deploy() -> Payload {
-    Payload::from_value(&serde_json::json!({ "code": "x".repeat(10 << 20) })).unwrap()
-}
-
-async fn send_large_deploy(first_behaviour: Behaviour) -> Reply {
-    let (client, _) = start_servers(&[first_behaviour, Behaviour::Succeed]).await;
-    client.call("$deploy", &create_large_deploy(), &CallOptions::default()).await.unwrap()
-}
-
-#[tokio::test]
-async fn large_deploy_is_retried_after_an_attempt_that_did_not_run() {
-    send_large_deploy(Behaviour::Refuse(SystemCode::Unavailable)).await.result.unwrap();
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a large deploy is not retried after a lost response")]
-async fn large_deploy_is_retried_after_a_lost_response() {
-    let reply = send_large_deploy(Behaviour::DropConnection).await;
-    assert!(reply.result.is_ok(), "known issue: a large deploy is not retried after a lost response");
-}
-
 #[tokio::test]
 async fn large_deploy_may_spend_its_remaining_retry_time_on_its_upload() {
-    let arguments = create_large_deploy();
+    let arguments = Payload::from_value(&serde_json::json!({ "code": "x".repeat(5 << 20) })).unwrap();
     for (key, age_s, expected_minutes) in
         [(None, None, Some(5)), (Some("key"), Some(120), Some(3)), (Some("key"), None, None)]
     {
