@@ -697,3 +697,19 @@ fn resumption_under_a_running_leader_is_recorded_once_in_that_leaders_term() {
         assert_eq!(get_position(&cluster), position);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: internal records do not wait for a removed node")]
+fn internal_records_wait_after_an_outage_while_a_removed_node_is_silent() {
+    let (mut cluster, [a, b, removed]) = start_cluster();
+    let result =
+        cluster.run_admin(a, |consensus, now, id| consensus.remove_member(now, id, get_name(removed)));
+    assert_eq!(result, Ok(()));
+    cluster.kill(removed);
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    cluster.run_for(seconds(5));
+    assert!(
+        !cluster.get_process(cluster.get_leader()).consensus.may_propose_internal_records(),
+        "known issue: internal records do not wait for a removed node"
+    );
+}
