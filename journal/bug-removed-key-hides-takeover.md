@@ -10,9 +10,8 @@ The first tab resumed, saved the mutation again, and reported it as `not_execute
 **Fix.** Both use `createClearedValue`. A tab writes its tombstone without reading first, since its page may be being left, so the frozen tab's would erase the records again.
 That transaction now also returns the copy that it replaces. If the copy has newer records, a conditional second write restores them.
 
-**What remains, by reading.** The records are lost if a third tab that missed them is left between those two writes, or if the application deletes the key of another storage without `ClientStore.remove`.
+**What remains, by reading.** The records are lost if a third tab that missed them is left between those two writes. The owner then acts as if the key had been [deleted and written again](bug-deleted-key-hides-takeover.md).
 
 **Cost.** At most one more transaction for each removal. The random ids of up to 64 earlier owners stay in IndexedDB. The format is the same.
 
 **Test.** "a tab learns of a takeover although the key was removed before its next read", in `test/cluster/browser-storage.test.ts`.
-"known issue: a client learns of a takeover although the key was deleted from the storage", in `test/unit/restored-state.test.ts`, is expected to fail.

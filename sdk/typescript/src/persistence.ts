@@ -164,7 +164,7 @@ export class Persistence {
     const isSaved =
       this.finalState === undefined &&
       (await this.waitForWrite().then(
-        () => !this.options.store.isTaken(getLocalId(mutation)),
+        () => !this.options.store.mayBeTaken(getLocalId(mutation)),
         () => false,
       ));
     this.failedMutations.delete(failedMutation);

@@ -36,6 +36,10 @@ function describeMutations(mutations: StoredMutation[]): string {
   return mutations.map(({ id, body }) => `${id} ${body.firstSend?.firstSentMs}`).join();
 }
 
+function getLastLocalId(mutations: SavedMutation[]): number {
+  return mutations.reduce((maximum, mutation) => Math.max(maximum, getLocalId(mutation)), 0);
+}
+
 /** Returns the name under which the cluster runs the mutation at most once. */
 function getCallId({ id, body }: SavedMutation): string {
   return `${body.session} ${id}`;
@@ -97,6 +101,10 @@ export class ClientStore<AppState = unknown> {
   private writtenMutations = "";
   /** The highest local id in any of this client's writes. */
   private lastWrittenId = 0;
+  /** The highest local id in this client's last successful write, or 0 if that had none of its mutations. */
+  private lastSavedId = 0;
+  /** The highest local id that was saved and then missing from the value, with or without a takeover record. */
+  private lastMissingId = 0;
   /** The highest local id that was restored, or written with a `firstSend`. */
   private lastSendableId = 0;
   /** The local ids of the mutations that a write, which may have failed, took over and the client has yet to get. */
@@ -150,12 +158,18 @@ export class ClientStore<AppState = unknown> {
     return id <= (this.takeover?.lastTakenId ?? 0);
   }
 
+  /** For the client only. As `isTaken`, and also true if the record of a takeover may have been deleted. */
+  mayBeTaken(id: number): boolean {
+    return this.isTaken(id) || id <= this.lastMissingId;
+  }
+
   /** For the client only. A second client would start from an outdated state. */
   claimState(): SavedState {
     if (this.registration) throw new Error("a ClientStore serves one client: call ClientStore.open again");
     const lastStore = this.unclaimedStores.get(this.key);
     if (lastStore === this) this.unclaimedStores.delete(this.key);
     else if (lastStore) this.takeOwnership(lastStore);
+    this.lastSavedId = this.lastWrittenId;
     this.registration = this.sharedKey.registerOwner(this.owner);
     return this.loadedState;
   }
@@ -195,6 +209,7 @@ export class ClientStore<AppState = unknown> {
     const { mutations, ...state } = savedState;
     const { owner } = this;
     let isShared = false;
+    let lastOwnId = 0;
     let adoptedMutations: StoredMutation[] = [];
     const { writtenMutations, lastWrittenId, lastSendableId } = this;
     await this.sharedKey.updateValue((oldValue) => {
@@ -211,10 +226,12 @@ export class ClientStore<AppState = unknown> {
         .sort((left, right) => getLocalId(left) - getLocalId(right));
       const newMutations = replaceMutations(value.mutations, owner, ownMutations);
       this.recordWrite(newMutations.filter((mutation) => mutation.owner === owner));
+      lastOwnId = getLastLocalId(ownMutations);
       const otherCount = newMutations.length - ownMutations.length;
       isShared = otherCount + adoptions.length > 0 || (isReleased && ownMutations.length > 0);
       return { ...value, ...state, mutations: newMutations };
     });
+    this.lastSavedId = lastOwnId;
     if (isShared && !this.sharedKey.hasGlobalLocks) {
       await sleep(VERIFICATION_DELAY_MS);
       if (await this.isOutdated()) return this.writeState(savedState, isReleased, polledAdoptions);
@@ -297,10 +314,16 @@ export class ClientStore<AppState = unknown> {
   private detectTakeover(value: StoredValue, mutations: SavedMutation[]): void {
     const { takeovers = [], evictedTakeoverCount = 0 } = value;
     const ids = takeovers.flatMap(({ owner, lastId }) => (owner === this.owner ? lastId : []));
-    // If a record was evicted unread, mutations that have left the value may have been taken over.
-    const hasMissedRecord = evictedTakeoverCount > this.seenTakeoverCount;
+    // If a record was evicted or deleted unread, mutations that have left the value may have been taken over.
+    const isKeyDeleted = value.revision === undefined && this.lastSavedId > 0;
+    const hasMissedRecord = isKeyDeleted || evictedTakeoverCount > this.seenTakeoverCount;
     const areMutationsGone = !value.mutations.some(({ owner }) => owner === this.owner);
     if (hasMissedRecord && areMutationsGone && this.writtenMutations !== "") ids.push(this.lastWrittenId);
+    if (areMutationsGone) {
+      // A key that was deleted and written again looks like an overlapping write, so the mutations stay pending.
+      this.lastMissingId = Math.max(this.lastMissingId, this.lastSavedId);
+      this.lastSavedId = 0;
+    }
     this.seenTakeoverCount = countTakeovers(value);
     const lastTakenId = Math.max(0, ...ids);
     if (this.isTaken(lastTakenId)) return;
@@ -342,7 +365,7 @@ export class ClientStore<AppState = unknown> {
           : { ...adopted, owner: this.owner, isReleased: false };
       });
       for (const localId of localIds) this.unclaimedIds.add(localId);
-      const lastId = orphans.reduce((maximum, mutation) => Math.max(maximum, getLocalId(mutation)), 0);
+      const lastId = getLastLocalId(orphans);
       const takeovers = [...(value.takeovers ?? []), { owner, lastId }].slice(-MAX_TAKEOVER_COUNT);
       const evictedTakeoverCount = countTakeovers(value) + 1 - takeovers.length;
       value = {

@@ -468,16 +468,41 @@ test.fails("known issue: a closed client's mutations go first despite an open be
   expect(await commitNames(harness)).toEqual(["saved", "own"]);
 });
 
-test.fails("known issue: a client learns of a takeover although the key was deleted from the storage", async () => {
+/** Another process takes over and commits a mutation of an offline client. The key is deleted before that one's poll. */
+async function deleteKeyAfterTakeover(isWrittenAgain: boolean) {
   const storage = new TestStorage();
-  const { client } = await startAnn(storage);
-  const outcome = client.mutate("saved", {}, { timeoutMs: 5_000 }).catch((error) => error.outcome);
+  const harness = await startAnn(storage);
+  const outcome = harness.client.mutate("saved", {}, { timeoutMs: 5_000 }).catch((error) => error.outcome);
   await vi.advanceTimersByTimeAsync(10);
   const otherHarness = await startAnn(shareStorage(storage));
-  const committedNames = await commitNames(otherHarness);
+  expect(await commitNames(otherHarness)).toEqual(["saved"]);
   otherHarness.client.close();
   await vi.advanceTimersByTimeAsync(100);
   storage.text = null;
-  await vi.advanceTimersByTimeAsync(6_000);
-  expect([committedNames, await outcome]).toEqual([["saved"], "unknown"]);
+  if (isWrittenAgain) (await startAnn(shareStorage(storage))).client.close();
+  await vi.advanceTimersByTimeAsync(POLL_MS);
+  return { harness, outcome };
+}
+
+test.each([false, true])(
+  "a mutation that was taken over is unknown after its key was deleted (written again: %s)",
+  async (isWrittenAgain) => {
+    const { outcome } = await deleteKeyAfterTakeover(isWrittenAgain);
+    await vi.advanceTimersByTimeAsync(6_000);
+    expect(await outcome).toBe("unknown");
+  },
+);
+
+test("a client whose key was deleted sends only its later mutations", async () => {
+  const { harness } = await deleteKeyAfterTakeover(false);
+  settleCall(harness.client.mutate("later"));
+  expect(await commitNames(harness)).toEqual(["later"]);
+});
+
+test.fails("known issue: a mutation gets no later time of first send after its key was deleted and written again", async () => {
+  const { harness } = await deleteKeyAfterTakeover(true);
+  // The cluster has forgotten the outcome by then, so only `firstSentMs` could keep the mutation from running again.
+  const timeMs = CLUSTER_TIME_MS + 3 * 3_600_000;
+  const frames = await commitMutations(await harness.acceptConnection({ subject: "ann", timeMs }));
+  expect(frames.filter(({ firstSentMs }) => Number(firstSentMs) >= timeMs)).toEqual([]);
 });
