@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::limits::MAX_QUOTED_BYTES;
 use crate::msgpack::{Token, ValueError};
-use crate::number::{parse_exact_float, to_safe_integer};
+use crate::number::{is_rounded_integer, parse_exact_float, to_safe_integer};
 
 /// `serde_json` passes a number's literal as a struct of this name, whose only field has this name too.
 pub(crate) const NUMBER_LITERAL_NAME: &str = "$serde_json::private::Number";
@@ -27,6 +27,9 @@ pub(crate) fn parse_number(literal: &str) -> Result<Token<'static>, ValueError> 
         let value = value.ok_or(ValueError::NonFiniteFloat)?;
         if to_safe_integer(value).is_some() && has_fraction(literal) {
             return Err(ValueError::LostFraction(quote_literal()));
+        }
+        if is_rounded_integer(literal, value) {
+            return Err(ValueError::InexactInteger(quote_literal()));
         }
         return Ok(Token::Float(value));
     }
@@ -66,6 +69,20 @@ mod tests {
         }
         for literal in ["1.000", "-0.0", "0e-400", "1.5e1", "1500E-2", "1e+3", "0.1", "1e23", "5e-324"] {
             assert_eq!(parse_number(literal), Ok(Token::Float(literal.parse().unwrap())));
+        }
+    }
+
+    #[test]
+    fn an_integer_with_a_zero_fraction_is_exact_or_refused() {
+        for literal in ["9007199254740993.0", "-9007199254740993.000", "9223372036854775809.0"] {
+            assert_eq!(parse_number(literal), Err(ValueError::InexactInteger(literal.into())));
+        }
+        for value in [2f64.powi(53), 2f64.powi(53) + 2.0, -(2f64.powi(60)), 1e23, f64::MAX] {
+            for literal in
+                [format!("{value}.0"), format!("{value:.1}"), serde_json::to_string(&value).unwrap()]
+            {
+                assert_eq!(parse_number(&literal), Ok(Token::Float(value)), "{literal}");
+            }
         }
     }
 

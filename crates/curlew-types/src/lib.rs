@@ -22,7 +22,7 @@ pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};
 pub use msgpack::ValueError;
-pub use number::parse_exact_float;
+pub use number::is_rounded_integer;
 pub use payload::Payload;
 pub use schema::*;
 pub use secret::{ClusterSecret, SecretError};

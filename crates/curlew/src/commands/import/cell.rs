@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use anyhow::{anyhow, bail, ensure};
 use curlew_types::limits::MAX_QUOTED_BYTES;
-use curlew_types::msgpack::{self, MAX_SAFE_INTEGER};
-use curlew_types::{Payload, Type, parse_exact_float};
+use curlew_types::msgpack;
+use curlew_types::{Payload, Type, is_rounded_integer};
 
 pub fn quote_cell(cell: &str) -> String {
     format!("{:?}", &cell[..cell.floor_char_boundary(MAX_QUOTED_BYTES)])
@@ -78,13 +78,9 @@ fn parse_float(text: &str, has_decimal_comma: bool) -> anyhow::Result<f64> {
 
 /// Returns whether parsing `literal` as `value` has rounded an integer, or has rounded any number to zero.
 fn loses_value(literal: &str, value: f64) -> bool {
-    let digits = literal.trim_start_matches(['+', '-', '0']);
     if value == 0.0 {
-        return digits.trim_start_matches(['.', '0']).starts_with(|digit: char| digit.is_ascii_digit());
+        let digits = literal.trim_start_matches(['+', '-', '.', '0']);
+        return digits.starts_with(|digit: char| digit.is_ascii_digit());
     }
-    let (integer, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-    value.abs() > MAX_SAFE_INTEGER as f64
-        && !integer.contains(['e', 'E'])
-        && fraction.bytes().all(|digit| digit == b'0')
-        && parse_exact_float(integer).is_none()
+    is_rounded_integer(literal, value)
 }
