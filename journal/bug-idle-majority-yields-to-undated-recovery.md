@@ -17,6 +17,8 @@ proposal, to count every period, was rejected.
 A recovery without a write of its own may have committed a pending call and answered its retry, and a recovered node that missed the writes reports none. That part is undone.
 
 The first of those also shows an older fault, which stays open: beside a majority that really was only cut off, such a recovery yields, and the answered call is lost. Consensus does not know whether a retry was answered.
+Counting such a recovery as used would not bring the call back. The cut-off side is a majority with an acknowledged write of its own, so it serves either way, without the call.
+The recovered node would only stop as a rival, where it now rejoins and keeps the call as superseded data. Two acknowledged histories cannot both stand.
 
 **Cost.** A majority that returns unheard between two recoveries, with a write that they lack, is a rival.
 
