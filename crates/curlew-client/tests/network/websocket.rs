@@ -1,7 +1,7 @@
 //! `Client` against a scripted WebSocket server.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem};
 use curlew_protocol::Encoding;
@@ -178,18 +178,13 @@ async fn read_backlog(time_per_event: Duration, has_unread_subscription: bool) -
     reader.await.unwrap()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
-    // A stall of this thread for the client's `MAX_READER_WAIT` makes the reader a slow one, so such a run is repeated.
-    const MAX_READER_WAIT: Duration = Duration::from_millis(200);
-    for _ in 0..10 {
-        let start = Instant::now();
-        if read_backlog(Duration::ZERO, false).await {
-            return;
-        }
-        assert!(start.elapsed() >= MAX_READER_WAIT, "the subscription ended without a stall");
-    }
-    panic!("the subscription ended in every run");
+    // The clock stands still, so no stall of this thread spends the client's `MAX_READER_WAIT`.
+    // A running blocking task keeps tokio from advancing it while the sockets are idle.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
+    assert!(read_backlog(Duration::ZERO, false).await, "the subscription ended");
 }
 
 #[tokio::test]
