@@ -340,8 +340,8 @@ fn internal_records_wait_for_a_lease() {
     assert_eq!(leader.state.publish().size_limit(), limit);
 }
 
-#[test]
-fn full_outcome_table_drains_without_a_lease_from_the_driver() {
+/// Returns the records that each of two calls causes on a leader whose outcome table is full, and that has no lease.
+fn send_calls_to_full_outcome_table() -> [Vec<String>; 2] {
     let mut state = State::new();
     state.set_epoch(
         super::EPOCH,
@@ -354,10 +354,22 @@ fn full_outcome_table_drains_without_a_lease_from_the_driver() {
     leader.grant_permit();
     // The deploy's outcome fills the share.
     leader.now += Duration::from_secs(86_400);
-    for (call_id, expected) in [(1, "Time"), (2, "noop")] {
+    [1, 2].map(|call_id| {
         let mut call = create_call("noop", call_id);
         call.first_sent_ms += leader.now.as_millis() as u64;
         leader.send_input(ExecutorInput::Calls(vec![receive_call(leader.now, call)]));
-        assert_eq!(take_records(&mut leader), [expected], "call {call_id}");
-    }
+        take_records(&mut leader)
+    })
+}
+
+#[test]
+fn full_outcome_table_drains_without_a_lease_from_the_driver() {
+    assert_eq!(send_calls_to_full_outcome_table(), [["Time"], ["noop"]]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refused call causes an internal record")]
+fn refusal_for_a_full_outcome_table_causes_no_internal_record() {
+    let [records, _] = send_calls_to_full_outcome_table();
+    assert!(records != ["Time"], "known issue: a refused call causes an internal record");
 }
