@@ -135,11 +135,14 @@ fn list_backlog_positions() -> impl Iterator<Item = (Seq, u32)> {
     (3..3 + BACKLOG_RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)))
 }
 
-/// Sends a backlog of 12 times `max_buffered_items` to a reader that blocks its thread for `time_per_event`.
+/// Sends a backlog of 12,000 events to a reader that blocks its thread for `time_per_event`.
 /// Returns whether it got every event. With `has_unread_subscription`, another subscription overflows first.
-async fn read_backlog(time_per_event: Duration, has_unread_subscription: bool) -> bool {
-    let (client, listener) =
-        start_client(ClientOptions { max_buffered_items: 1_000, ..Default::default() }).await;
+async fn read_backlog(
+    max_buffered_items: usize,
+    time_per_event: Duration,
+    has_unread_subscription: bool,
+) -> bool {
+    let (client, listener) = start_client(ClientOptions { max_buffered_items, ..Default::default() }).await;
     let subscription = client.join(vec!["a".into()], None);
     let _unread_subscription = client.join(vec!["b".into()], None);
     let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
@@ -180,11 +183,11 @@ async fn read_backlog(time_per_event: Duration, has_unread_subscription: bool) -
 
 #[tokio::test(start_paused = true)]
 async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
-    // The clock stands still, so no stall of this thread spends the client's `MAX_READER_WAIT`.
-    // A running blocking task keeps tokio from advancing it while the sockets are idle.
+    // The queue fills only once, and that wait cannot time out on the paused clock, so no stall of this thread matters.
+    // A running blocking task keeps tokio from advancing the clock while the sockets are idle.
     let (_sender, receiver) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
-    assert!(read_backlog(Duration::ZERO, false).await, "the subscription ended");
+    assert!(read_backlog(8_100, Duration::ZERO, false).await, "the subscription ended");
 }
 
 #[tokio::test]
@@ -192,13 +195,13 @@ async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
 async fn fast_reader_gets_its_backlog_beside_an_unread_subscription() {
     // A stall of this thread can renew the client's budget, so one run is not enough.
     for _ in 0..5 {
-        assert!(read_backlog(Duration::ZERO, true).await, "known issue: the fast reader was removed");
+        assert!(read_backlog(1_000, Duration::ZERO, true).await, "known issue: the fast reader was removed");
     }
 }
 
 #[tokio::test]
 async fn slow_reader_is_removed_and_does_not_throttle_the_connection() {
-    assert!(!read_backlog(Duration::from_millis(1), false).await, "the client waited for the reader");
+    assert!(!read_backlog(1_000, Duration::from_millis(1), false).await, "the client waited for the reader");
 }
 
 #[tokio::test]
