@@ -178,7 +178,8 @@ The reader also turned off 36 parts of the Rust fixes, one at a time, and ran th
 
 ## A reading of the changes since b482f30
 
-This is a model review. Its reader wrote none of these changes, and also read 9493a4c, 688178e and 2ded37a, which had no reader. Nobody else has checked its four corrections.
+This is a model review. Its reader wrote none of these changes, and also read 9493a4c, 688178e and 2ded37a, which had no reader. Nobody else has checked its corrections.
+The simulator passed seeds 0 to 9,999 with the narrowed guest check, at 0549f9d.
 
 | Change | Verdict | Reason |
 |---|---|---|
@@ -188,7 +189,12 @@ This is a model review. Its reader wrote none of these changes, and also read 94
 | `followers_stay_ready_on_long_links_…` (16aec9d) | Weaker, and partly restored | Readiness at 950 and 996 ms is now an expected failure, because [its fix broke P5](bug-long-links-fail-calls.md). The partition at those round trips was dropped with it, and has a test again. |
 | The zone scenario in `slow_replication` (eb1e7e4) | Weakened, and restored | A large record replaced the small one. It now runs both. |
 | The bounds in `slow_replication` (48b964c) | Looser, as the cost of a fix | The slow record takes one election in place of none. The zone takes 12 s and up to two, in place of 8 s and one, and its first call may time out. The old bounds held only with a rule that [stalled other clusters for over a minute](bug-leader-without-entries-keeps-leading.md). |
-| `reader_that_keeps_reading_gets_a_backlog_…` (b12e5b7) | Weaker, as the cost of a fix | It has ten attempts, and a failure counts only within 200 ms. So it misses a rare late removal. The old test held only while a slow reader could delay replies without limit. The removal after a stall is a known issue. |
+| `reader_that_keeps_reading_gets_a_backlog_…` (b12e5b7) | Weakened, and partly restored | It repeated a failed run up to ten times. It now runs once on a paused clock, and fails without the client's wait. Its backlog is 1.5 queues in place of 12, because the client charges later waits in real time. No test covers a second wait for a fast reader. |
+| The simulator's check of a deposed leader (60d9076) | Justified | A leader must step down for a higher term, however long a partition hid it. A term that begins beside a healthy majority still fails the seed. |
+| A busy route with a rate limit counts as a fault (2034d92) | As strict | Only `slow_replication` sets a rate, and it asserts the term or the leader itself. No seed is affected. |
+| `internal_records_wait_for_a_lease` (9e60b77) | Stricter in one part, and looser in another | A retry must now cause no record. A new size limit need no longer precede the first call, which is the fix's cost. Two helpers that set a limit now renew the lease. |
+| The expected failure of a large deploy's lost response (26c038f) | Justified | It contradicted `large_deploy_is_retried_only_if_it_has_not_run`. The outcome `unknown` is true, and documented. |
+| The expected failure of a deleted key (b056c0a) | Stricter | It passes with the same trigger and outcome, and has a second case. |
 | `check_rivalry` (8a67488) | Justified, and looser | The old check refused a node that kept writes which may have been acknowledged. The exception needs a write that the harness proposed, and has a test in each direction. |
 | The expected failures for seeds 5546 and 8668 (8a67488) | As strict | Scripted tests replace them, and every simulated cluster now checks that no two histories share an id. |
 | Four transcripts of a token refresh (0549f9d) | As strict | Each is exact, has one more gap notice, and still has no event of the lost room after the refresh. |
@@ -197,6 +203,6 @@ This is a model review. Its reader wrote none of these changes, and also read 94
 | Three gateway tests of refused subscriptions, and the expected failure of one link's share (2ded37a) | Justified | The protocol has no refusal left. The model of `Unsubscribe` is exact again. |
 | Two tests of the limit on subscriptions (2ded37a) | Weaker, with the limit's removal | The bound on memory is an expected failure again. Another caller's join must still succeed, under a larger load. |
 | Two console tests (c8c7d95, a927ca1) | As strict | One clock could precede the rounded expiry, and one read preceded its banner. The assertions and timeouts are the same. |
-| `an_unknown_version_is_refused_by_name`, `BlockingProxy`, `startSlowOpen` and the simulator's rate limit | As strict | Version 9 now exists. The others change nothing for the tests that used them. |
+| `an_unknown_version_is_refused_by_name`, `BlockingProxy` and `startSlowOpen` | As strict | Version 9 now exists. The others change nothing for the tests that used them. |
 
 Each row of the README's known issues has a journal entry. Each has an expected failure, except the two that only the benchmark shows, and each expected failure has a row.
