@@ -251,6 +251,45 @@ fn paused_majority_that_resumes_without_a_write_joins_the_recovery() {
     assert!(is_epoch_adopted(&mut cluster, founder));
 }
 
+/// Resumes a paused majority `resume_delay_ms` after a recovery with a write, over links with a round trip of 350 ms.
+/// Returns whether all nodes then serve the recovered epoch.
+fn is_recovery_adopted_over_slow_links(resume_delay_ms: u64) -> bool {
+    let (mut cluster, [leader, follower, founder]) = start_cluster();
+    cluster.isolate(&[founder]);
+    cluster.commit(1);
+    cluster.run_for(milliseconds(100));
+    let resumed_at = cluster.now + seconds(10) + milliseconds(resume_delay_ms);
+    for index in [leader, follower] {
+        cluster.nodes[index].paused_until = resumed_at;
+    }
+    // The command waits another 2 s for the members.
+    cluster.run_for(seconds(8));
+    recover_on(&mut cluster, founder);
+    cluster.propose(founder).unwrap();
+    cluster.run_for(resumed_at.checked_sub(cluster.now).expect("the recovery ends before resumed_at"));
+    // The majority regains its proof before the latency rises.
+    cluster.run_for(milliseconds(50));
+    let normal_latency = std::mem::replace(&mut cluster.latency, milliseconds(175)..milliseconds(176));
+    cluster.heal();
+    cluster.run_for(seconds(8));
+    cluster.latency = normal_latency;
+    is_epoch_adopted(&mut cluster, founder)
+}
+
+#[test]
+fn majority_that_resumes_seconds_after_the_command_joins_over_slow_links() {
+    assert!(is_recovery_adopted_over_slow_links(3_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a majority without a new write is a rival")]
+fn majority_that_resumes_within_a_round_trip_of_the_command_joins_the_recovery() {
+    assert!(
+        is_recovery_adopted_over_slow_links(80),
+        "known issue: a majority without a new write is a rival"
+    );
+}
+
 #[test]
 fn paused_majority_keeps_a_write_that_its_leader_commits_after_the_pause() {
     for has_pending_entry in [false, true] {

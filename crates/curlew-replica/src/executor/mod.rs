@@ -221,11 +221,15 @@ impl Executor {
         }
         let time_ms = next_item.map_or(time_ms, |item| item.inputs.time_ms);
         let time_ms = self.scheduler.slow_calls.limit_time_ms(time_ms);
+        // The limit's record waits for a lease, which may require a write that only the new limit allows.
+        if let Some(limit) = self.size_limit {
+            overlay.set_effective_size_limit(limit);
+        }
         match overlay.advance_deploy(time_ms) {
             DeployAdvance::Idle => {}
             advance => return advance == DeployAdvance::Recorded,
         }
-        let has_lease = now < self.internal_record_lease_end;
+        let (has_lease, last_seq) = (now < self.internal_record_lease_end, overlay.last_seq());
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take_if(|_| has_lease) {
@@ -242,6 +246,13 @@ impl Executor {
             overlay.commit_time(time_ms);
         } else {
             return false;
+        }
+        // After another record it needs no lease, since the history then has a write anyway.
+        let overlay = &mut pipeline.overlay;
+        if let Some(limit) =
+            self.size_limit.take_if(|_| overlay.last_seq() > last_seq && !overlay.is_deploy_pending())
+        {
+            overlay.commit_size_limit(overlay.time_ms(), limit);
         }
         true
     }

@@ -340,6 +340,78 @@ fn internal_records_wait_for_a_lease() {
     assert_eq!(leader.state.publish().size_limit(), limit);
 }
 
+fn send_size_limit(leader: &mut Leader, max_data_bytes: u64) {
+    let limit = curlew_state::SizeLimit { max_data_bytes, ..curlew_state::SizeLimit::NONE };
+    leader.send_input(ExecutorInput::SetSizeLimit(limit));
+}
+
+const NOTES_APPLICATION: &str = r#"
+    import { mutation, t, table, task } from "@curlew/server";
+    export const notes = table({ id: t.serial(), text: t.string() }, { primaryKey: "id" });
+    const insertNote = (ctx) => void ctx.db.insert(notes, { text: "x".repeat(500) });
+    export const addNote = mutation({ access: "public", handler: insertNote });
+    export const addLater = task({ args: {}, handler: insertNote });
+    export const scheduleNote = mutation({
+      access: "public",
+      handler: (ctx) => void ctx.tasks.schedule(addLater, {}, { key: "note", delayMs: 1000 }),
+    });
+"#;
+
+/// Returns a leader of [`NOTES_APPLICATION`] that has committed one call of `procedure`.
+fn start_notes_leader(procedure: &str) -> Leader {
+    let mut state = State::new();
+    state.set_epoch(super::EPOCH, curlew_state::StateConfig::default());
+    let mut leader = Leader::new(super::deploy_source(state, NOTES_APPLICATION, "", 0), Duration::ZERO, 1);
+    leader.grant_permit();
+    leader.send_call(procedure, 1);
+    assert_eq!(take_records(&mut leader), [procedure]);
+    leader
+}
+
+/// Returns a leader without a lease, whose size limit of 1 byte has blocked a task.
+fn start_with_blocked_task() -> Leader {
+    let mut leader = start_notes_leader("scheduleNote");
+    leader.send_input(ExecutorInput::RenewInternalRecordLease(leader.now));
+    send_size_limit(&mut leader, 1);
+    assert_eq!(take_records(&mut leader), ["Time"]);
+    leader.now += Duration::from_secs(2);
+    assert_eq!(take_records(&mut leader), [""; 0]);
+    leader
+}
+
+#[test]
+fn raised_size_limit_unblocks_a_task_without_a_lease() {
+    let mut leader = start_with_blocked_task();
+    for (max_data_bytes, expected_records) in [(2, vec![]), (1 << 30, vec!["note", "Time"])] {
+        send_size_limit(&mut leader, max_data_bytes);
+        leader.now += Duration::from_secs(2);
+        assert_eq!(take_records(&mut leader), expected_records);
+    }
+}
+
+#[test]
+fn raised_size_limit_applies_to_the_first_call_without_a_lease() {
+    let mut leader = start_with_blocked_task();
+    let initial_bytes = leader.state.publish().data_bytes();
+    send_size_limit(&mut leader, 1 << 30);
+    leader.send_call("addNote", 2);
+    assert_eq!(take_records(&mut leader), ["addNote", "Time"]);
+    assert_eq!(leader.state.publish().size_limit().max_data_bytes, 1 << 30);
+    assert!(leader.state.publish().data_bytes() > initial_bytes);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a backfill continues without a lease")]
+fn backfill_waits_for_a_lease() {
+    let source =
+        NOTES_APPLICATION.replace("primaryKey:", r#"indexes: { byText: { fields: ["text"] } }, primaryKey:"#);
+    let state = super::deploy_source(start_notes_leader("addNote").state, &source, "", 2);
+    let mut leader = Leader::new(state, Duration::ZERO, 2);
+    leader.grant_permit();
+    let has_backfill = take_records(&mut leader).iter().any(|origin| origin == "DeployStep");
+    assert!(!has_backfill, "known issue: a backfill continues without a lease");
+}
+
 /// Returns the records that each of two calls causes on a leader whose outcome table is full, and that has no lease.
 fn send_calls_to_full_outcome_table() -> [Vec<String>; 2] {
     let mut state = State::new();
