@@ -769,6 +769,38 @@ fn a_slow_denial_that_keeps_conflicting_delays_no_writer() {
     assert!(has_committed_at_once, "known issue: a slow denial reserves its reads");
 }
 
+/// Returns how many slow calls commit before a task that waited for a worker ahead of them. The executor takes no step for
+/// `stall_time` while two other tasks of that declaration are on the workers.
+fn count_calls_ahead_of_waiting_task(stall_time: Duration) -> usize {
+    let mut leader = Leader::start();
+    leader.schedule_spins(1, 3, false);
+    (10..20).for_each(|number| leader.send_call(create_spin(number, number)));
+    assert_eq!((leader.jobs.len(), leader.outcomes.len()), (2, 1));
+    leader.now += stall_time;
+    while leader.task_outcomes.len() < 3 {
+        leader.run_job();
+    }
+    leader.outcomes.len() - 1
+}
+
+#[test]
+fn a_waiting_slow_task_shares_the_workers_with_a_backlog_of_calls() {
+    let call_count = count_calls_ahead_of_waiting_task(Duration::ZERO);
+    // The first two tasks are charged about 800 ms, and each call about 240 ms. One more runs beside the task.
+    assert!(call_count <= 5, "{call_count} calls committed before the task");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stall is charged as a slow call's run time")]
+fn a_stalled_executor_does_not_put_a_waiting_slow_task_behind_more_calls() {
+    let [expected_count, call_count] =
+        [Duration::ZERO, Duration::from_millis(1_300)].map(count_calls_ahead_of_waiting_task);
+    assert!(
+        call_count <= expected_count,
+        "known issue: a stall is charged as a slow call's run time: {call_count} calls, expected {expected_count}"
+    );
+}
+
 #[test]
 fn one_callers_slow_calls_do_not_send_another_callers_call_to_a_worker() {
     let mut leader = Leader::start();

@@ -107,7 +107,9 @@ fn run_worlds(create_config: impl Fn(u64) -> Config + Send, script: impl Fn(&mut
         }
     };
     std::thread::scope(|scope| {
-        std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn_scoped(scope, run_seeds).unwrap();
+        let thread =
+            std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn_scoped(scope, run_seeds);
+        thread.unwrap().join().unwrap_or_else(|payload| std::panic::resume_unwind(payload));
     });
 }
 

@@ -12,20 +12,22 @@ use crate::coverage::Path;
 use crate::host::ThreadKind;
 use crate::world::{HostId, World};
 
-/// Runs `script` on clusters that treat every call and task as slow. It gets the leader.
-fn run_with_slow_work(script: impl Fn(&mut World, HostId) + Send) {
+/// Returns the settings of a cluster that treats every call and task as slow.
+fn create_slow_config(seed: u64) -> Config {
     let speculation =
         Some(SpeculationConfig { slow_worker_count: 2, max_slow_trial_count: 0, ..Default::default() });
-    run_worlds(
-        move |seed| Config { speculation, ..create_calm_config(3, seed) },
-        move |world| {
-            world.set_up_cluster();
-            assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
-            world.run_for(ms(1000));
-            let leader = world.find_leader().unwrap();
-            script(world, leader);
-        },
-    );
+    Config { speculation, ..create_calm_config(3, seed) }
+}
+
+/// Runs `script` on clusters with [`create_slow_config`]. It gets the leader.
+fn run_with_slow_work(script: impl Fn(&mut World, HostId) + Send) {
+    run_worlds(create_slow_config, move |world| {
+        world.set_up_cluster();
+        assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
+        world.run_for(ms(1000));
+        let leader = world.find_leader().unwrap();
+        script(world, leader);
+    });
 }
 
 /// The call writes nothing, so both attempts pass validation.
@@ -120,4 +122,43 @@ fn a_task_whose_runs_a_fault_prolongs_waits_for_its_time_and_delays_no_other() {
         world.run_for(ms(1000));
         assert!(world.checker.coverage.get_count(Path::TaskRetried) > 0);
     });
+}
+
+#[test]
+fn a_session_backlog_within_the_queue_limit_commits_without_a_pause() {
+    check_backlog_progress(1 << 15);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a session's backlog pauses on an idle leader")]
+fn a_session_backlog_over_the_queue_limit_commits_without_a_pause() {
+    check_backlog_progress(8);
+}
+
+/// One session sends a backlog of several procedures. The leader parks at most `max_queued_mutations` behind a slow call.
+fn check_backlog_progress(max_queued_mutations: usize) {
+    const CALL_COUNT: usize = 60;
+    run_worlds(
+        move |seed| Config { max_queued_mutations, max_requests_per_s: u32::MAX, ..create_slow_config(seed) },
+        |world| {
+            world.set_up_cluster();
+            let session = world.add_session(vec![0]);
+            world.run_for(ms(1000));
+            for _ in 0..CALL_COUNT {
+                let mutation = Mutation::draw(&mut world.random);
+                world.mutate_in_session(session, mutation);
+            }
+            for reply_count in 1..=CALL_COUNT {
+                let started_at = world.now;
+                world.wait_until("the next call has ended", |world| {
+                    world.clients.sessions[session].replies.len() >= reply_count
+                });
+                let pause = world.now - started_at;
+                assert!(
+                    pause < ms(1000),
+                    "known issue: a session's backlog pauses on an idle leader: {pause:?}"
+                );
+            }
+        },
+    );
 }
