@@ -11,6 +11,7 @@
 **Rejected.** Committing the limit before the turn of a task or call. If the task stays blocked or the call is refused, that record alone makes returning nodes a rival.
 
 **What remains,** by a model's reading. The budgets for outcomes and events change only with the record. A pending limit is not withdrawn: if a voter changes its limit and changes it back
-under one leader without a lease, the withdrawn limit applies from then until just after the first record.
+under one leader without a lease, the withdrawn limit still commits with the first record. An independent model tester showed that, and `storage_full` for the next 9 s.
+A leader with a lease ends in the same state, by reading: it commits the lower limit at once, and a limit rises only once every voter has reported.
 
 **Tests.** `raised_size_limit_unblocks_a_task_without_a_lease` and `raised_size_limit_applies_to_the_first_call_without_a_lease` in `replica`.

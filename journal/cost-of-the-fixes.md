@@ -41,6 +41,24 @@ The same commands ran on the same kind of machine, again alternately and three t
 The host took CPU from all six runs of `peak` (190 to 310 s of waiting for a core), so their latencies are several times those above, and neither show nor rule out a cost.
 The servers used about 3% more CPU in each pair.
 
+## The last fixes
+
+The same commands ran once more in the same way. No run had a violation or a failed call, and the host took under 5 s from each.
+
+| | a382b02 | 105d613 |
+|---|--:|--:|
+| `peak`, write p50, ms | 2.88, 2.74, 2.70 | 2.85, 2.84, 2.72 |
+| `peak`, write p99, ms | 8.9, 5.1, 5.0 | 5.3, 5.4, 5.1 |
+| `peak`, read p99, ms | 2.3, 2.0, 2.0 | 2.1, 2.0, 2.0 |
+| `peak`, server cores | 10.7, 10.3, 10.1 | 10.7, 10.6, 10.2 |
+| `failover`, write p99, ms | 12.7, 11.2, 12.3 | 12.3, 12.7, 11.7 |
+| `failover`, longest write stall, ms | 16, 16, 15 | 14, 15, 13 |
+| `failover`, late share | 0.076%, 0.063%, 0.061% | 0.063%, 0.073%, 0.047% |
+
+The pairs show no cost in latency, and 0 to 3% more CPU in `peak`. Three earlier pairs with d73d10a also had no violation, but a wrong filter discarded their figures.
+
+## Availability and formats
+
 Other costs, from single runs on a busy machine or from the design:
 
 | Fix | Cost |
@@ -50,6 +68,10 @@ Other costs, from single runs on a busy machine or from the design:
 | Last permitted events (K12) | Up to 8 MiB and one old bundle on each node. |
 | Deploys that change tasks (K23) | Tasks take twice their memory until the deploy ends. |
 | Default data limit (K25) | 5.9 GiB in place of 8.8 on 16 GiB, and 15.3 in place of 19.5 on 32. |
-| Formats | Batch version 5, hard state versions 2 and 3, cursors that name a branch, and new peer and link protocols. |
+| Internal records wait for a lease | After an outage with a silent member, expiry waits for the first write, and `curlew verify` fails until then. |
+| No handover while appends are in transit | A new leader with bad links waits out its append deadline: 90 s for a record of 5 MB. |
+| Access checks are shared by caller | Under saturation, a subject with many memberships gets its events 6 to 7 times later. |
+| Waiting for a full Rust subscription | The client's replies can wait 200 ms in each second. |
+| Formats | Batch version 5, hard state versions 2 and 3, checkpoint metadata version 2, cursors that name a branch, and new peer and link protocols. |
 
 Each `bug-*.md` names its own costs in availability and format.
