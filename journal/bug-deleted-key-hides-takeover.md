@@ -22,3 +22,21 @@ that an overlapping write removes. A random id in the value would do so only whe
 
 **Tests,** in `test/unit/restored-state.test.ts`. "a mutation that was taken over is unknown after its key was deleted" and "a client whose key was deleted sends only its later
 mutations" fail without the fix. "known issue: a mutation gets no later time of first send after its key was deleted and written again" is expected to fail.
+
+## Three later bugs
+
+**Found by** an independent model tester of this fix, with client processes on a file storage. The tests are in the same file.
+
+**A restored mutation got no outcome** when its client's key was deleted. The fix above caused this: the client left the report to the client
+that it presumed to have taken over. It now reports `unknown` to `onRestoredMutation`. If another client did take over, both report the mutation.
+"a restored mutation is reported as unknown after its key was deleted" fails without the fix.
+
+**The next client reported a committed mutation as `not_executed`** after the key was deleted and written again. The owner reported `unknown`,
+but had saved `not_executed`, and exited before its next write. `writeState` now saves `unknown` for a mutation that may have been taken over,
+also if it never ran. "a failure is saved as unknown after its key was deleted and written again" fails without the fix.
+
+**Open: a mutation commits twice** if the key is deleted and written again, and the cluster is recovered before the owner reconnects.
+The owner sends it in the new epoch as one that was never sent. By reading, a restore has the same effect.
+Keeping the mutation's session in `enterEpoch` was tried and undone: it still committed twice on a real cluster.
+Failing it in `enterEpoch` was not built. That misses an owner that finds its mutations missing only later, and one that had never connected.
+"known issue: a mutation is not sent in a new epoch after its key was deleted and written again" is expected to fail.

@@ -297,7 +297,7 @@ export class CurlewClient {
       const { timeoutMs, body } = mutation;
       const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
         // Another client reports the mutations that it took over, and those that `close` fails.
-        if (this.currentState.status === "closed" || store.isTaken(getLocalId(mutation))) return;
+        if (this.currentState.status === "closed" || store.isTransferred(getLocalId(mutation))) return;
         this.persistence?.recordSettlement();
         this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
       };

@@ -40,6 +40,14 @@ function getLastLocalId(mutations: SavedMutation[]): number {
   return mutations.reduce((maximum, mutation) => Math.max(maximum, getLocalId(mutation)), 0);
 }
 
+/** Returns `mutation` with `unknown` in place of its failure, if it has one. */
+function markFailureUnknown(mutation: SavedMutation): SavedMutation {
+  if (!mutation.body.failure) return mutation;
+  const message = "another client of the same persistence key may have taken over the call";
+  const failure = { source: "system", code: "outcome_unknown", message, outcome: "unknown" } as const;
+  return { ...mutation, body: { ...mutation.body, failure } };
+}
+
 /** Returns the name under which the cluster runs the mutation at most once. */
 function getCallId({ id, body }: SavedMutation): string {
   return `${body.session} ${id}`;
@@ -105,6 +113,8 @@ export class ClientStore<AppState = unknown> {
   private lastSavedId = 0;
   /** The highest local id that was saved and then missing from the value, with or without a takeover record. */
   private lastMissingId = 0;
+  /** The highest local id that was taken over, unless that is presumed from the deletion of the key. */
+  private lastTransferredId = 0;
   /** The highest local id that was restored, or written with a `firstSend`. */
   private lastSendableId = 0;
   /** The local ids of the mutations that a write, which may have failed, took over and the client has yet to get. */
@@ -163,6 +173,11 @@ export class ClientStore<AppState = unknown> {
     return this.isTaken(id) || id <= this.lastMissingId;
   }
 
+  /** For the client only. As `isTaken`, but false if the key was deleted, since no other client may have it then. */
+  isTransferred(id: number): boolean {
+    return id <= this.lastTransferredId;
+  }
+
   /** For the client only. A second client would start from an outdated state. */
   claimState(): SavedState {
     if (this.registration) throw new Error("a ClientStore serves one client: call ClientStore.open again");
@@ -216,7 +231,9 @@ export class ClientStore<AppState = unknown> {
       // The function is called again only after an attempt that wrote nothing.
       Object.assign(this, { writtenMutations, lastWrittenId, lastSendableId });
       this.detectTakeover(oldValue, mutations);
-      const keptMutations = mutations.filter((mutation) => !this.isTaken(getLocalId(mutation)));
+      const keptMutations = mutations
+        .filter((mutation) => !this.isTaken(getLocalId(mutation)))
+        .map((mutation) => (this.mayBeTaken(getLocalId(mutation)) ? markFailureUnknown(mutation) : mutation));
       const value = this.applyAdoptions(oldValue, adoptions);
       adoptedMutations = value.mutations.filter(
         (mutation) => mutation.owner === owner && this.unclaimedIds.has(getLocalId(mutation)),
@@ -327,6 +344,7 @@ export class ClientStore<AppState = unknown> {
     this.seenTakeoverCount = countTakeovers(value);
     const lastTakenId = Math.max(0, ...ids);
     if (this.isTaken(lastTakenId)) return;
+    if (!isKeyDeleted) this.lastTransferredId = lastTakenId;
     this.takeover = { lastTakenId, lastSendableId: this.lastSendableId, session: createSessionId() };
     applyTakeover(mutations, this.takeover);
   }

@@ -469,9 +469,10 @@ test.fails("known issue: a closed client's mutations go first despite an open be
 });
 
 /** Another process takes over and commits a mutation of an offline client. The key is deleted before that one's poll. */
-async function deleteKeyAfterTakeover(isWrittenAgain: boolean) {
+async function deleteKeyAfterTakeover(isWrittenAgain: boolean, wasConnected = false) {
   const storage = new TestStorage();
   const harness = await startAnn(storage);
+  if (wasConnected) (await connectAnn(harness)).onclose?.();
   const outcome = harness.client.mutate("saved", {}, { timeoutMs: 5_000 }).catch((error) => error.outcome);
   await vi.advanceTimersByTimeAsync(10);
   const otherHarness = await startAnn(shareStorage(storage));
@@ -481,7 +482,7 @@ async function deleteKeyAfterTakeover(isWrittenAgain: boolean) {
   storage.text = null;
   if (isWrittenAgain) (await startAnn(shareStorage(storage))).client.close();
   await vi.advanceTimersByTimeAsync(POLL_MS);
-  return { harness, outcome };
+  return { harness, outcome, storage };
 }
 
 test.each([false, true])(
@@ -497,6 +498,33 @@ test("a client whose key was deleted sends only its later mutations", async () =
   const { harness } = await deleteKeyAfterTakeover(false);
   settleCall(harness.client.mutate("later"));
   expect(await commitNames(harness)).toEqual(["later"]);
+});
+
+test("a restored mutation is reported as unknown after its key was deleted", async () => {
+  const storage = new TestStorage();
+  await saveAndClose(await startAnn(storage), "saved");
+  const onRestoredMutation = vi.fn();
+  await startAnn(storage, { onRestoredMutation });
+  await vi.advanceTimersByTimeAsync(10);
+  storage.text = null;
+  await vi.advanceTimersByTimeAsync(POLL_MS);
+  expect(onRestoredMutation.mock.calls).toMatchObject([[{ name: "saved", error: { outcome: "unknown" } }]]);
+});
+
+test("a failure is saved as unknown after its key was deleted and written again", async () => {
+  const { outcome, storage } = await deleteKeyAfterTakeover(true);
+  const textAtFailure = outcome.then(() => storage.text);
+  await vi.advanceTimersByTimeAsync(6_000);
+  const onRestoredMutation = vi.fn();
+  const nextHarness = await startAnn(new TestStorage(await textAtFailure), { onRestoredMutation });
+  expect(await commitNames(nextHarness)).toEqual([]);
+  expect(onRestoredMutation.mock.calls).toMatchObject([[{ name: "saved", error: { outcome: "unknown" } }]]);
+});
+
+test.fails("known issue: a mutation is not sent in a new epoch after its key was deleted and written again", async () => {
+  const { harness } = await deleteKeyAfterTakeover(true, true);
+  const frames = await commitMutations(await harness.acceptConnection({ subject: "ann", epoch: "e2" }));
+  expect(frames).toEqual([]);
 });
 
 test.fails("known issue: a mutation gets no later time of first send after its key was deleted and written again", async () => {
