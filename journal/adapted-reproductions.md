@@ -1,6 +1,6 @@
 # Adapted reproductions
 
-Of the 133 scripts that reproduce the bugs of a382b02, 125 pass unchanged at e49d38e. In the other eight, a fix changed a step on purpose. A copy of each adapts
+Of the 133 scripts that reproduce the bugs of a382b02, 125 pass unchanged at 4b4541e. In the other eight, a fix changed a step on purpose. A copy of each adapts
 that step, keeps the check, and passes.
 
 | Bug | What the fix changed | Adaptation | The copy on a382b02 |
