@@ -508,3 +508,20 @@ These were **not audited**:
 In seed 51, no fault interrupted a failing backfill while it ran. Seed 50 had one such interruption. A12 remains: the flooded procedure's other callers were refused 101 and 99 times.
 
 Seed 52 then ran once on d8ddf58 with the same harness, started by an author of the code. All 49 promises held through 43 faults and 62,069 commits.
+
+## The audit of the last fixes
+
+The runs shared their machine with the full test suite and the simulator. None had a wrong answer.
+
+| Commit | Seed | Faults | Commits | Verdict |
+|---|--:|--:|--:|---|
+| c5b35f0 | 41 | 44 | 52,025 | All 49 promises held. |
+| 4b4541e | 62 | 42 | 57,082 | 48 held. The drain was `LATE`, with 2 unanswered calls. |
+| 4b4541e | 62 | 34 | 42,576 | The same, with 4. |
+
+Both times, a node drained under a crowd, and its moving client left without waiting for its answers. By reading, that client does so only after an urgent advice, which a gateway gives
+when it has heard no majority for 350 ms. The links pass through the harness's proxies, whose event loop took 120 to 260 ms for a turn then. So the harness is the likely cause.
+That is not proven: the record keeps only a connection's first advice.
+
+An independent model tester's own checker found no violation in 111,580 records through 57 faults at 4b4541e. It noted one join that took over 2 s on the busy machine.
+It checks 57 of 189 listed promises fully and 62 in part.
