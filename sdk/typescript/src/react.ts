@@ -14,9 +14,9 @@ import {
   useSyncExternalStore,
 } from "react";
 import type { CallOptions, ConnectionState, CurlewClient } from "./client.ts";
+import { encodeComparisonKey } from "./comparison-key.ts";
 import { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
 import { overrideOptions } from "./options.ts";
-import { encodeComparisonKey } from "./stored-value.ts";
 import type { AnyEvents, MutationCall, QueryCall } from "./typed.ts";
 
 const ClientContext = createContext<CurlewClient | undefined>(undefined);
