@@ -1,8 +1,7 @@
-//! Writes Server-Sent Events responses. The body has no length and ends when the connection closes, so
-//! all listeners can share the same bytes.
+//! Writes Server-Sent Events responses.
 //!
-//! Only fixed names and cursors appear outside `data`, which is one line of JSON. JSON escapes both of
-//! the characters that end a line of an event stream, so no user's text can end one.
+//! Only fixed names and cursors appear outside `data`, which is one line of JSON. Every character at which
+//! some reader ends a line is escaped in it, so no user's text can end one.
 
 use std::io::Write;
 use std::ops::Range;
@@ -11,6 +10,7 @@ use bytes::Bytes;
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::{CodecError, Encoding};
 use curlew_types::inline::Inline;
+use curlew_types::json::escape_line_separators;
 use curlew_types::{CallError, Cursor, Event, Seq};
 use hyper::header::{self, HeaderValue};
 use hyper::{Response, StatusCode};
@@ -24,11 +24,11 @@ use crate::wire::Format;
 /// The delays before `EventSource` reconnects, and before a retry after `overloaded`. The spread keeps clients from returning together.
 pub(crate) const RETRY_RANGE_MS: Range<u32> = 250..2000;
 
-/// `X-Accel-Buffering` keeps nginx from holding events back. A request from an origin that is not allowed
-/// never reaches a shard, so the wildcard grants nothing, and no connection has to store its origin.
-const RESPONSE_HEAD: &[u8] =
-    b"HTTP/1.1 200 OK\r\ncontent-type: text/event-stream\r\ncache-control: no-store\r\n\
-    x-accel-buffering: no\r\naccess-control-allow-origin: *\r\nconnection: close\r\n\r\n";
+/// Without the charset, Python's `requests` decodes any `text/*` body as ISO-8859-1.
+const CONTENT_TYPE: &str = "text/event-stream; charset=utf-8";
+
+/// Ends a chunked body.
+pub(crate) const LAST_CHUNK: &[u8] = b"0\r\n\r\n";
 
 #[derive(Serialize)]
 struct MessageData<'a> {
@@ -38,11 +38,33 @@ struct MessageData<'a> {
     seq: Seq,
 }
 
-/// Appends the response's head if `needs_head`, and a `retry` field that is part of the next event.
-pub(crate) fn write_preamble(needs_head: bool, retry_ms: u32, output: &mut Vec<u8>) {
-    if needs_head {
-        output.extend_from_slice(RESPONSE_HEAD);
+/// Appends the response's head.
+///
+/// `X-Accel-Buffering` keeps nginx from holding events back. A request from an origin that is not allowed
+/// never reaches a shard, so the wildcard grants nothing, and no connection has to store its origin.
+pub(crate) fn write_head(is_chunked: bool, output: &mut Vec<u8>) {
+    let transfer_encoding = if is_chunked { "transfer-encoding: chunked\r\n" } else { "" };
+    write!(
+        output,
+        "HTTP/1.1 200 OK\r\ncontent-type: {CONTENT_TYPE}\r\n{transfer_encoding}cache-control: no-store\r\n\
+         x-accel-buffering: no\r\naccess-control-allow-origin: *\r\nconnection: close\r\n\r\n"
+    )
+    .expect("a Vec accepts every write");
+}
+
+/// Frames `output[start..]` as one chunk of a chunked body, unless it is empty.
+pub(crate) fn frame_chunk(output: &mut Vec<u8>, start: usize) {
+    let end = output.len();
+    if end > start {
+        write!(output, "{:x}\r\n", end - start).expect("a Vec accepts every write");
+        let header_bytes = output.len() - end;
+        output[start..].rotate_right(header_bytes);
+        output.extend_from_slice(b"\r\n");
     }
+}
+
+/// Appends a `retry` field, which is part of the next event.
+pub(crate) fn write_retry(retry_ms: u32, output: &mut Vec<u8>) {
     writeln!(output, "retry: {retry_ms}").expect("a Vec accepts every write");
 }
 
@@ -98,7 +120,9 @@ fn write_event(
         None => write!(output, "event: {name}\ndata: "),
     }
     .expect("a Vec accepts every write");
+    let start = output.len();
     Encoding::Json.encode(data, output)?;
+    escape_line_separators(output, start);
     output.extend_from_slice(b"\n\n");
     Ok(())
 }
@@ -116,9 +140,9 @@ pub(crate) fn write_refusal(error: CallError, is_admin: bool, output: &mut Vec<u
 /// Returns a stream that ends at once with `unavailable`. `EventSource` would not retry an error status.
 pub(crate) fn create_retry_response(reason: DisconnectReason, retry_ms: u32) -> Response<Bytes> {
     let mut body = Vec::new();
-    write_preamble(false, retry_ms, &mut body);
+    write_retry(retry_ms, &mut body);
     Format::EventStream.encode_frame(&reason.to_frame(), &mut body);
     let mut response = response::create_json_response(StatusCode::OK, body);
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(CONTENT_TYPE));
     response
 }

@@ -177,8 +177,11 @@ fn parse_close(payload: &[u8]) -> Result<CloseCode, FramingError> {
     let (code, reason) =
         payload.split_first_chunk().ok_or(FramingError::Protocol("its close code is cut short"))?;
     str::from_utf8(reason).map_err(|_| FramingError::InvalidText)?;
-    let code = CloseCode::from(u16::from_be_bytes(*code));
-    code.is_allowed().then_some(code).ok_or(FramingError::Protocol("its close code is reserved"))
+    match u16::from_be_bytes(*code) {
+        // The codes that the IANA registry allows in a frame. `CloseCode::is_allowed` lacks 1014.
+        code @ (1000..=1003 | 1007..=1014 | 3000..=4999) => Ok(code.into()),
+        _ => Err(FramingError::Protocol("its close code is reserved")),
+    }
 }
 
 /// Returns the encoding of the message that a frame with `opcode` starts, if it starts one.
@@ -307,6 +310,17 @@ mod tests {
             let whole_result = read_messages(bytes.clone(), bytes.len());
             prop_assert!(whole_result.as_ref().map_or(0, |(_, buffered_bytes)| *buffered_bytes) <= bytes.len());
             prop_assert_eq!(read_messages(bytes, piece_bytes), whole_result);
+        }
+    }
+
+    #[test]
+    fn registered_close_codes_are_echoed_and_reserved_ones_refused() {
+        let echo_code = |code: u16| parse_close(&code.to_be_bytes()).ok().map(u16::from);
+        for code in [1000, 1003, 1007, 1011, 1012, 1013, 1014, 3000, 3003, 3008, 4999] {
+            assert_eq!(echo_code(code), Some(code));
+        }
+        for code in [0, 999, 1004, 1005, 1006, 1015, 1016, 2999, 5000] {
+            assert_eq!(echo_code(code), None);
         }
     }
 

@@ -10,6 +10,24 @@ use crate::limits::MAX_QUOTED_BYTES;
 use crate::msgpack::{Token, ValueError};
 use crate::number::{is_rounded_integer, parse_exact_float, to_safe_integer};
 
+/// Escapes U+0085, U+2028 and U+2029 in the JSON at `output[start..]`. JSON allows them in a string, but Python's
+/// `splitlines`, and so the line readers of `requests` and `httpx`, end a line at each.
+///
+/// # Panics
+/// If `output[start..]` is not UTF-8.
+pub fn escape_line_separators(output: &mut Vec<u8>, start: usize) {
+    const SEPARATORS: [(&str, &str); 3] =
+        [("\u{85}", "\\u0085"), ("\u{2028}", "\\u2028"), ("\u{2029}", "\\u2029")];
+    let text = str::from_utf8(&output[start..]).expect("JSON is UTF-8");
+    if SEPARATORS.iter().any(|(separator, _)| text.contains(separator)) {
+        let escaped = SEPARATORS
+            .iter()
+            .fold(text.to_owned(), |text, (separator, escape)| text.replace(separator, escape));
+        output.truncate(start);
+        output.extend_from_slice(escaped.as_bytes());
+    }
+}
+
 /// `serde_json` passes a number's literal as a struct of this name, whose only field has this name too.
 pub(crate) const NUMBER_LITERAL_NAME: &str = "$serde_json::private::Number";
 

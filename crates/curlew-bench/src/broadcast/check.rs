@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Transport;
 use super::publisher::PublishOutcome;
 use super::schedule::{Announcement, END_INDEX, EventIndex, Schedule};
-use super::wire::{Message, Protocol, Run};
+use super::wire::{Message, Protocol, Run, skip_chunk_framing};
 use super::worker::ListenSetup;
 use crate::latency::Latencies;
 use crate::measure::{LATE_THRESHOLD_US, LateCount};
@@ -155,6 +155,9 @@ impl Checker {
     ) -> Result<Option<Message>, String> {
         let has_runs = !self.setup.protocol.is_peer && self.setup.protocol.transport != Transport::Sse;
         loop {
+            if self.setup.protocol.transport == Transport::Sse {
+                skip_chunk_framing(input);
+            }
             if !has_runs && self.consume_checked_event(stream, None, input, now_us) {
                 continue;
             }

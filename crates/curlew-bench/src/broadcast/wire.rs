@@ -152,6 +152,14 @@ pub fn parse_response_head(input: &[u8]) -> Option<(Option<u16>, usize)> {
     Some((status, length))
 }
 
+/// Advances `input` past the lines that end and start chunks. A gateway ends a chunk only between two events.
+pub fn skip_chunk_framing(input: &mut &[u8]) {
+    let count_digits = |input: &[u8]| input.iter().take_while(|byte| byte.is_ascii_hexdigit()).count();
+    while let Some(rest) = input[count_digits(input)..].strip_prefix(b"\r\n") {
+        *input = rest;
+    }
+}
+
 impl Protocol {
     /// Returns the HTTP request of a listener in `rooms`, which has read up to `cursor`.
     pub fn build_request(self, host: &str, token: &str, rooms: Range<u32>, cursor: Option<Cursor>) -> String {

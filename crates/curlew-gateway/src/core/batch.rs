@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use curlew_protocol::frame::Features;
 use curlew_types::Position;
 
-use super::rooms::{Listener, RoomKey, RoomTable};
+use super::connection::Connection;
+use super::rooms::{RoomKey, RoomTable};
 use crate::splitting::split_large_messages;
-use crate::wire::{Format, RunEnd};
+use crate::sse;
+use crate::wire::RunEnd;
 
 /// A batch ends at the first run that takes it past this size.
 pub(super) const BATCH_BYTES: usize = 64 << 10;
@@ -37,21 +38,14 @@ impl Batch {
         &self.bytes
     }
 
-    /// Fills the batch with `outbox` and the listener's encoded events up to `limit`. It changes
+    /// Fills the batch with the outbox of `connection` and its encoded events up to `limit`. It changes
     /// nothing else, so that the part which the socket refuses costs no memory.
-    pub fn fill(
-        &mut self,
-        outbox: &[u8],
-        rooms: &RoomTable,
-        listener: &Listener,
-        format: Format,
-        features: Features,
-        limit: Position,
-    ) {
+    pub fn fill(&mut self, connection: &Connection, rooms: &RoomTable, limit: Position) {
+        let &Connection { ref outbox, ref listener, format, features, is_chunked, .. } = connection;
         self.bytes.clear();
         self.runs.clear();
         self.heads.clear();
-        self.bytes.extend_from_slice(outbox);
+        self.bytes.extend_from_slice(outbox.as_slice());
         for room in rooms.iterate_buffered_rooms(listener) {
             let buffer = rooms.get_buffer(room);
             let index = buffer.count_through(listener.position);
@@ -75,6 +69,8 @@ impl Batch {
             let end_index = buffer.append_run(format, indexes, classify_end, &mut self.bytes);
             if features.progress {
                 split_large_messages(&mut self.bytes, start);
+            } else if is_chunked {
+                sse::frame_chunk(&mut self.bytes, start);
             }
             if end_index < buffer.count_through(limit) {
                 self.heads.push(Reverse((buffer.get_position(end_index), room, end_index)));

@@ -19,6 +19,7 @@ use super::rooms::Listener;
 use super::schedule::{FlushState, Priority};
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
+use crate::sse;
 use crate::token::Identity;
 use crate::websocket::{self, MessageReader};
 use crate::wire::Format;
@@ -55,6 +56,8 @@ pub(super) struct Connection {
     pub outbox: ByteQueue,
     /// Whether it is an event stream whose HTTP status is not yet decided.
     pub needs_response_head: bool,
+    /// Whether it is an event stream whose body is chunked.
+    pub is_chunked: bool,
     pub flush_state: FlushState,
     pub history_state: HistoryState,
     pub operations: Option<Box<OperationQueue>>,
@@ -102,6 +105,9 @@ pub struct EventStreamRequest {
     pub after: Option<Cursor>,
     /// Whether the stream has `end` events.
     pub marks_record_ends: bool,
+    /// Whether the body is chunked, which HTTP/1.0 does not allow. Some clients hold any other body back until
+    /// their buffer is full.
+    pub is_chunked: bool,
 }
 
 impl Core {
@@ -123,6 +129,7 @@ impl Core {
     pub fn open_event_stream(&mut self, now: Duration, request: EventStreamRequest) -> ConnectionId {
         let key_check = self.config.tokens.check_key(&request.identity);
         let id = self.open_connection(now, Format::EventStream, request.identity);
+        self.connections[id].is_chunked = request.is_chunked;
         if let Err(error) = key_check {
             self.close_with_error(id, error, CloseCode::Policy);
             return id;
@@ -152,6 +159,7 @@ impl Core {
             input_reservation: Reservation::default(),
             outbox: ByteQueue::default(),
             needs_response_head: format == Format::EventStream,
+            is_chunked: false,
             flush_state: FlushState::Idle,
             history_state: HistoryState::Idle,
             operations: None,
@@ -435,6 +443,8 @@ impl Core {
     pub(super) fn close_with_code(&mut self, id: ConnectionId, code: CloseCode) {
         if self.connections[id].format != Format::EventStream {
             self.append_output(id, Priority::Urgent, |bytes| websocket::write_close(code, bytes));
+        } else if std::mem::take(&mut self.connections[id].is_chunked) {
+            self.append_output(id, Priority::Urgent, |bytes| bytes.extend_from_slice(sse::LAST_CHUNK));
         }
         self.begin_closing(id);
     }

@@ -225,14 +225,7 @@ impl Core {
         let bytes = match event_limit {
             Some(limit) => {
                 self.rooms.encode_unread_rooms(listener, format, limit);
-                self.batch.fill(
-                    outbox.as_slice(),
-                    &self.rooms,
-                    listener,
-                    format,
-                    connection.features,
-                    limit.position,
-                );
+                self.batch.fill(connection, &self.rooms, limit.position);
                 self.batch.as_slice()
             }
             None => outbox.as_slice(),
@@ -244,6 +237,7 @@ impl Core {
         }
         self.statistics.counts.written_bytes += written_bytes as u64;
         self.statistics.finish_delivery(id, written_bytes > 0);
+        let (listener, outbox) = (&mut connection.listener, &mut connection.outbox);
         let consumed_bytes = written_bytes.min(outbox.len());
         outbox.consume(consumed_bytes);
         self.outbox_bytes -= consumed_bytes;
@@ -348,14 +342,20 @@ impl Core {
         let connection = &mut self.connections[id];
         let format = connection.format;
         self.statistics.counts.gap_count += u64::from(matches!(frame, ServerFrame::Gap { .. }));
-        let needs_head = std::mem::take(&mut connection.needs_response_head);
-        if format == Format::EventStream && (needs_head || matches!(frame, ServerFrame::Unavailable { .. })) {
-            let retry_ms = self.rng.random_range(sse::RETRY_RANGE_MS);
-            self.append_output(id, Priority::Urgent, |bytes| {
-                sse::write_preamble(needs_head, retry_ms, bytes)
-            });
+        let (needs_head, is_chunked) = (connection.needs_response_head, connection.is_chunked);
+        if needs_head {
+            self.append_output(id, Priority::Urgent, |bytes| sse::write_head(is_chunked, bytes));
+            self.connections[id].needs_response_head = false;
         }
-        self.append_output(id, Priority::Urgent, |bytes| format.encode_frame(frame, bytes));
+        let needs_retry =
+            format == Format::EventStream && (needs_head || matches!(frame, ServerFrame::Unavailable { .. }));
+        let retry_ms = needs_retry.then(|| self.rng.random_range(sse::RETRY_RANGE_MS));
+        self.append_output(id, Priority::Urgent, |bytes| {
+            if let Some(retry_ms) = retry_ms {
+                sse::write_retry(retry_ms, bytes);
+            }
+            format.encode_frame(frame, bytes);
+        });
     }
 
     /// Lets `write` append to the outbox of connection `id`, unless it already holds its last frame.
@@ -370,11 +370,14 @@ impl Core {
             return;
         }
         let splits_messages = connection.features.progress;
+        let is_chunk = connection.is_chunked && !connection.needs_response_head;
         self.outbox_bytes += connection.outbox.append(|bytes| {
             let start = bytes.len();
             write(bytes);
             if splits_messages {
                 split_large_messages(bytes, start);
+            } else if is_chunk {
+                sse::frame_chunk(bytes, start);
             }
         });
         self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
-use curlew_types::{CallError, CallResult, Cursor, Epoch};
+use curlew_types::{CallError, CallResult, Cursor, Epoch, ErrorOutcome};
 use rand::Rng;
 
 use super::calls::Answer;
@@ -73,6 +73,9 @@ impl Core {
                 let draw_delay_ms = || self.rng.random_range(mean_ms / 2..=mean_ms * 3 / 2);
                 result = result.map_err(|error| add_retry_hint(error, draw_delay_ms));
             }
+            // A node also reports the state at which it refused a query, but to a client a cursor means that the call ran.
+            let is_refusal = result.as_ref().is_err_and(|error| error.outcome == ErrorOutcome::NotExecuted);
+            let cursor = cursor.filter(|_| !is_refusal);
             let Some((connection_id, frame_id)) = frame else {
                 self.outputs.push(Output::CallReply { request: id, result, cursor });
                 continue;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_protocol::admin::LogReader;
+use curlew_types::json::escape_line_separators;
 use curlew_types::{CallError, Seq, SystemCode};
 use futures_util::{StreamExt, stream};
 use http_body_util::combinators::UnsyncBoxBody;
@@ -43,7 +44,10 @@ pub(super) async fn open_log_stream(
     let (reader, is_followed) = parse_query(query)?;
     let mut log = LogStream { mailbox, tokens, reader, identity, is_followed };
     let mut response = create_json_response(StatusCode::OK, log.read_page().await?);
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson; charset=utf-8"));
+    response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
     if is_followed {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
@@ -78,7 +82,9 @@ pub(super) fn create_response_body(
         Some(match page {
             Ok(lines) => (lines, Some((log, lifecycle))),
             Err(error) => {
-                ([create_call_response(Err(error), None, true).body(), &b"\n"[..]].concat().into(), None)
+                let mut line = [create_call_response(Err(error), None, true).body(), &b"\n"[..]].concat();
+                escape_line_separators(&mut line, 0);
+                (line.into(), None)
             }
         })
     });

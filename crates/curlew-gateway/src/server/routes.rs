@@ -14,7 +14,7 @@ use curlew_types::{
 };
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
-use hyper::{HeaderMap, Method, Request, Response, StatusCode};
+use hyper::{HeaderMap, Method, Request, Response, StatusCode, Version};
 use tokio::sync::Semaphore;
 
 use super::accept::Client;
@@ -440,6 +440,7 @@ impl Router {
             rooms,
             after,
             marks_record_ends,
+            is_chunked: request.version() > Version::HTTP_10,
         })))
     }
 }

@@ -116,7 +116,33 @@ impl TestGateway {
 pub struct HttpResponse<S = TcpStream> {
     pub status: u16,
     pub headers: Vec<String>,
-    reader: BufReader<S>,
+    reader: BufReader<BodyReader<S>>,
+}
+
+/// Decodes a body, and panics if a chunked one is malformed or lacks its last chunk.
+struct BodyReader<S> {
+    stream: BufReader<S>,
+    is_chunked: bool,
+    remaining_chunk_bytes: u64,
+}
+
+impl<S: Read> Read for BodyReader<S> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        if !self.is_chunked {
+            return self.stream.read(buffer);
+        }
+        let read_line = |stream: &mut BufReader<S>| stream.lines().next().expect("the body is truncated");
+        if self.remaining_chunk_bytes == 0 {
+            self.remaining_chunk_bytes = u64::from_str_radix(&read_line(&mut self.stream)?, 16).unwrap();
+            self.is_chunked = self.remaining_chunk_bytes > 0;
+        }
+        let byte_count = self.stream.by_ref().take(self.remaining_chunk_bytes).read(buffer)?;
+        self.remaining_chunk_bytes -= byte_count as u64;
+        if self.remaining_chunk_bytes == 0 {
+            assert_eq!(read_line(&mut self.stream)?, "");
+        }
+        Ok(byte_count)
+    }
 }
 
 fn read_block(reader: &mut impl BufRead) -> Vec<String> {
@@ -127,6 +153,8 @@ impl<S: Read> HttpResponse<S> {
     pub fn read(stream: S) -> Self {
         let mut reader = BufReader::new(stream);
         let headers = read_block(&mut reader);
+        let is_chunked = headers.iter().any(|header| header == "transfer-encoding: chunked");
+        let reader = BufReader::new(BodyReader { stream: reader, is_chunked, remaining_chunk_bytes: 0 });
         Self { status: headers[0].split(' ').nth(1).unwrap().parse().unwrap(), headers, reader }
     }
 

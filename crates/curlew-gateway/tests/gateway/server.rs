@@ -150,7 +150,7 @@ fn status_and_admin_requests_concern_the_embedding_node_in_every_state() {
 fn event_stream_keeps_user_text_inside_its_data_and_resumes() {
     let gateway = TestGateway::start(|_| {});
     let mut stream = gateway.send_request("GET /v1/events?room=a%0A%0Aid:9&room=b", &[], b"");
-    assert!(stream.headers.contains(&"content-type: text/event-stream".to_owned()));
+    assert!(stream.headers.contains(&"content-type: text/event-stream; charset=utf-8".to_owned()));
     assert_eq!(stream.read_event(), ["retry", "event: joined", "id: 1-0", r#"data: {"seq":0}"#]);
     gateway.cluster.lock().commit(&["a\n\nid:9", "b"], &json!("\r\n\nevent: closed"));
     let data = r#"data: {"room":"a\n\nid:9","name":"changed","data":"\r\n\nevent: closed","seq":1}"#;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_types::json::escape_line_separators;
 use curlew_types::{CallError, Cursor, Seq, SystemCode};
 
 use super::{AdminRequest, LogPage};
@@ -70,7 +71,9 @@ impl LogReader {
         self.next = Some(page.next);
         self.delay = (self.follow || page.next <= initial_applied_seq)
             .then_some(if page.next > page.applied_seq { FOLLOW_INTERVAL } else { Duration::ZERO });
-        Ok(page.lines.iter().flat_map(|line| [line, "\n"]).collect())
+        let mut lines = String::from_iter(page.lines.iter().flat_map(|line| [line, "\n"])).into_bytes();
+        escape_line_separators(&mut lines, 0);
+        Ok(String::from_utf8(lines).expect("escapes are ASCII"))
     }
 }
 

@@ -74,6 +74,7 @@ impl World {
         listener.unparsed.clear();
         let request = EventStreamRequest {
             marks_record_ends: false,
+            is_chunked: false,
             identity: Identity { auth, expires_ms, key_fingerprint: None },
             rooms: listener.rooms.clone(),
             after: listener.stream.as_ref().map(|stream| stream.cursor),

@@ -11,6 +11,7 @@ use curlew_protocol::admin::{AdminRequest, Binary, BulkSessionId, RowPage, Table
 use curlew_protocol::codec::take_link_message;
 use curlew_types::TableSchema;
 use curlew_types::inline::Inline;
+use curlew_types::json::escape_line_separators;
 use futures_util::{TryStreamExt, stream};
 use tempfile::{NamedTempFile, TempPath};
 
@@ -155,5 +156,6 @@ fn format_rows(schema: &TableSchema, mut rows: &[u8]) -> anyhow::Result<(Vec<u8>
         text.push(b'\n');
         row_count += 1;
     }
+    escape_line_separators(&mut text, 0);
     Ok((text, row_count))
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use curlew_client::{ConnectionState, Notification, RoomEvent, SubscriptionItem};
 use curlew_types::RoomAddress;
 use curlew_types::inline::Inline;
+use curlew_types::json::escape_line_separators;
 use serde_json::json;
 
 use crate::connection::ConnectionOptions;
@@ -69,8 +70,9 @@ fn print_item(item: SubscriptionItem, remaining_rooms: &mut BTreeSet<RoomAddress
             json!({ "left": { "room": room, "code": error.code } })
         }
     };
-    write_result(format!("{line}\n").as_bytes())?;
-    Ok(())
+    let mut line = format!("{line}\n").into_bytes();
+    escape_line_separators(&mut line, 0);
+    write_result(&line)
 }
 
 fn report_connection_state(state: &ConnectionState, last_notice: &mut String) {

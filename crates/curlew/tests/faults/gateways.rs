@@ -106,7 +106,7 @@ impl BulkStream {
     fn open(cluster: &Cluster<'_>, cursor: &str) -> Result<Self> {
         let mut socket = TcpStream::connect(cluster.gateways()[0].address())?;
         socket.set_read_timeout(Some(TIMEOUT))?;
-        write!(socket, "GET /v1/events?room=bulk&after={cursor} HTTP/1.1\r\nHost: test\r\n\r\n")?;
+        write!(socket, "GET /v1/events?room=bulk&after={cursor} HTTP/1.0\r\nHost: test\r\n\r\n")?;
         Ok(Self { reader: BufReader::new(socket), cursor: cursor.to_owned() })
     }
 

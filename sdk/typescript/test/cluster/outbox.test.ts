@@ -126,7 +126,7 @@ test("GET /v1/log gives admins what `curlew log` prints, and follows until the t
     expect(await placed.json()).toHaveProperty("result");
   }
   const response = await readLog("", adminToken);
-  expect(response.headers.get("content-type")).toBe("application/x-ndjson");
+  expect(response.headers.get("content-type")).toBe("application/x-ndjson; charset=utf-8");
   const text = await response.text();
   const records = parseLines(text);
   expect(records.map(({ seq }) => seq)).toEqual(createRange(1, records.length));

@@ -1,0 +1,91 @@
+"""Local nodes of the debug build, against which the tests run other projects' clients, proxies and exports."""
+
+import os
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import requests
+
+DIRECTORY = Path(__file__).resolve().parent
+BINARY = os.environ.get("CURLEW_BIN", DIRECTORY.parent / "target/debug/curlew")
+TIMEOUT_S = 60
+FIRST_CLIENT_PORT = 17_400
+FIRST_PEER_PORT = 17_500
+
+
+def wait_until(condition: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"timed out after {TIMEOUT_S} s waiting until {description}"
+        time.sleep(0.05)
+
+
+def create_session() -> requests.Session:
+    """Returns a session that ignores the environment's proxy settings."""
+    session = requests.Session()
+    session.trust_env = False
+    return session
+
+
+class Cluster:
+    def __init__(self, directory: Path, node_count: int) -> None:
+        self.directory = directory
+        # A random loopback address, so that no other program takes the port of a stopped node.
+        self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 254)) for _ in range(3))
+        self.addresses = [f"{self.host}:{FIRST_CLIENT_PORT + index}" for index in range(node_count)]
+        self.urls = [f"http://{address}" for address in self.addresses]
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.secret_file = directory / "secret"
+        self.secret_file.touch(mode=0o600)
+        self.secret_file.write_bytes(subprocess.check_output([BINARY, "secret"]))
+
+    def start_node(self, index: int) -> None:
+        peers = [f"n{peer}={self.host}:{FIRST_PEER_PORT + peer}" for peer in range(len(self.urls))]
+        arguments = [f"--name=n{index}", f"--data-dir={self.directory}/n{index}", f"--peers={','.join(peers)}"]
+        arguments += [f"--listen={self.addresses[index]}", f"--peer-listen={self.host}:{FIRST_PEER_PORT + index}"]
+        arguments += [f"--secret-file={self.secret_file}", "--query-threads=2", "--speculation-threads=2"]
+        self.processes[index] = subprocess.Popen([BINARY, "node", *arguments])
+
+    def stop_node(self, index: int, signal_number: signal.Signals) -> None:
+        self.processes[index].send_signal(signal_number)
+        self.processes[index].wait(TIMEOUT_S)
+
+    def is_ready(self, index: int) -> bool:
+        try:
+            return create_session().get(f"{self.urls[index]}/readyz", timeout=2).ok
+        except requests.RequestException:
+            return False
+
+    def try_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+        flags = [f"--url={','.join(self.urls)}", f"--secret-file={self.secret_file}"]
+        return subprocess.run([BINARY, *arguments, *flags], capture_output=True, encoding="utf-8", timeout=TIMEOUT_S)
+
+    def run_command(self, *arguments: str | Path) -> str:
+        result = self.try_command(*arguments)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    def create_headers(self, role: str) -> dict[str, str]:
+        flags = ["--subject=ann", f"--role={role}", f"--secret-file={self.secret_file}"]
+        return {"Authorization": "Bearer " + subprocess.check_output([BINARY, "token", *flags], text=True).strip()}
+
+
+@contextmanager
+def run_cluster(cluster: Cluster, application: str) -> Iterator[Cluster]:
+    """Starts `cluster` and deploys `application`, a directory beside this file."""
+    indexes = range(len(cluster.urls))
+    try:
+        for index in indexes:
+            cluster.start_node(index)
+        cluster.run_command("init")
+        wait_until(lambda: all(map(cluster.is_ready, indexes)), "all nodes are ready")
+        cluster.run_command("deploy", DIRECTORY / application)
+        yield cluster
+    finally:
+        for index in cluster.processes:
+            cluster.stop_node(index, signal.SIGKILL)
