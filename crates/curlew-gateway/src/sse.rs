@@ -105,6 +105,9 @@ pub(crate) fn write_frame(frame: &ServerFrame, output: &mut Vec<u8>) -> Result<(
         | ServerFrame::Progress { .. }
         | ServerFrame::Move { .. }
         | ServerFrame::Reply { .. }
+        | ServerFrame::Results { .. }
+        | ServerFrame::Behind { .. }
+        | ServerFrame::Unwatched { .. }
         | ServerFrame::Events { .. } => Ok(()),
     }
 }

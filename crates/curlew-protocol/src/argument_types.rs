@@ -20,6 +20,7 @@ enum TypedFrame {
     Query { arg_types: Option<String> },
     Mutate { arg_types: Option<String> },
     Join { arg_types: Option<String> },
+    Watch { arg_types: Option<String> },
 }
 
 /// Decodes one frame of a client. In JSON, the strings that `argTypes` names get their MessagePack types.
@@ -29,10 +30,12 @@ pub fn decode_client_frame(encoding: Encoding, bytes: &[u8]) -> Result<ClientFra
     if encoding == Encoding::Json
         && let ClientFrame::Query { args, .. }
         | ClientFrame::Mutate { args, .. }
+        | ClientFrame::Watch { args, .. }
         | ClientFrame::Join { query: Some(JoinQuery { args, .. }), .. } = &mut frame
         && str::from_utf8(bytes).is_ok_and(|text| text.contains(FIELD_NAME))
         && let TypedFrame::Query { arg_types: Some(types) }
         | TypedFrame::Mutate { arg_types: Some(types) }
+        | TypedFrame::Watch { arg_types: Some(types) }
         | TypedFrame::Join { arg_types: Some(types) } = encoding.decode(bytes)?
     {
         let mut converter =

@@ -41,7 +41,7 @@ pub struct Features {
     pub moves: bool,
 }
 
-/// A frame from a client. Queries, mutations, joins and resumes take their `id` from one counter.
+/// A frame from a client. Queries, mutations, joins, resumes and watches take their `id` from one counter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub enum ClientFrame {
@@ -127,6 +127,24 @@ pub enum ClientFrame {
         /// The rooms.
         #[serde(deserialize_with = "deserialize_rooms")]
         rooms: Vec<RoomAddress>,
+    },
+    /// Keeps a query's result current. Answered by `results`, or by `unwatched`.
+    Watch {
+        /// Names the watch in later frames.
+        id: u64,
+        /// The query's name.
+        name: Arc<str>,
+        /// Its arguments.
+        #[serde(default = "get_empty_arguments", with = "inline")]
+        args: Payload,
+        /// As in `query`, for the first result.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        after: Option<Cursor>,
+    },
+    /// Ends a watch. Updates that were already sent still arrive. Not answered.
+    Unwatch {
+        /// The watch's `id`.
+        id: u64,
     },
     /// Proves that the client is alive. Answered by `heartbeat`.
     Ping {
@@ -237,6 +255,30 @@ pub enum ServerFrame {
         /// The refusal.
         error: ErrorBody,
     },
+    /// Advances all live watches of the connection to `seq`, and makes the watches of `updates` live.
+    Results {
+        /// The record at whose end the results hold.
+        seq: Seq,
+        /// The cursor at the end of `seq`. It is not the stream's cursor.
+        cursor: Cursor,
+        /// Whether the frame concerns only the watches of `updates`, which are not live.
+        #[serde(default, skip_serializing_if = "Not::not")]
+        late: bool,
+        /// At most one update for each watch.
+        updates: Vec<WatchUpdate>,
+    },
+    /// These watches are no longer live.
+    Behind {
+        /// The `id` of each watch.
+        ids: Vec<u64>,
+    },
+    /// A watch was refused, or has ended.
+    Unwatched {
+        /// The watch's `id`.
+        id: u64,
+        /// The refusal.
+        error: ErrorBody,
+    },
     /// Proves that the gateway is alive, and advances the stream's cursor.
     Heartbeat {
         /// The record that `cursor` is the end of.
@@ -289,6 +331,27 @@ pub enum ServerFrame {
         /// Why.
         error: ErrorBody,
     },
+}
+
+/// One watch's part of a `results` frame. It has at most one of `result`, `patch` and `error`. Without any, the
+/// watch's previous result or error still holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct WatchUpdate {
+    /// The watch's `id`.
+    pub id: u64,
+    /// The whole result.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "inline::optional")]
+    pub result: Option<Payload>,
+    /// What [`apply_patch`](crate::patch::apply_patch) turns the watch's previous result into the new one with.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "inline::optional")]
+    pub patch: Option<Payload>,
+    /// The error of the query, which stays watched.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<ErrorBody>,
+    /// In JSON, the fields of the new result's rows that are carried as text, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub field_types: Option<FieldTypes>,
 }
 
 /// An error as clients see it, in frames and in HTTP bodies.

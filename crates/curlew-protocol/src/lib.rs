@@ -11,6 +11,7 @@ pub mod frame;
 pub mod http;
 pub mod link;
 pub mod parts;
+pub mod patch;
 mod room_list;
 
 pub use argument_types::decode_client_frame;

@@ -65,6 +65,8 @@ impl ClientCore {
                 self.handle_joined(id, Joined { result, cursor });
             }
             (_, ServerFrame::Events { room, items, partial }) => self.handle_events(&room, items, partial),
+            (_, ServerFrame::Results { .. } | ServerFrame::Behind { .. } | ServerFrame::Unwatched { .. }) => {
+            }
             (_, ServerFrame::Gap { rooms, reason, seq }) => self.handle_gap(rooms, reason, seq),
             (_, ServerFrame::Left { room, error }) => self.evict_room(&room, &convert_error_body(error)),
             (Phase::Open(connection), ServerFrame::Heartbeat { cursor, branch, time_ms, .. }) => {

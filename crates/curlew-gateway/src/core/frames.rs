@@ -225,6 +225,9 @@ impl Core {
                 validate_rooms(&rooms)?;
                 self.enqueue_operation(id, Operation { kind: OperationKind::Leave, rooms })
             }
+            ClientFrame::Watch { .. } | ClientFrame::Unwatch { .. } => {
+                return Err(create_malformed_error("this gateway does not serve live queries"));
+            }
             ClientFrame::Ping { id: ping_id } => self.answer_ping(id, ping_id),
             ClientFrame::Stay {} => self.handle_stay(id),
         }

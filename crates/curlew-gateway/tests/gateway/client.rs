@@ -201,6 +201,9 @@ impl Client {
             }
             ServerFrame::Left { room, error } => Some(format!("left {room} {}", error.code)),
             ServerFrame::Unavailable { reason } => Some(format!("unavailable {reason}")),
+            ServerFrame::Results { seq, .. } => Some(format!("results {seq}")),
+            ServerFrame::Behind { ids } => Some(format!("behind {ids:?}")),
+            ServerFrame::Unwatched { id, error } => Some(format!("unwatched {id} {}", error.code)),
             ServerFrame::Move { reason, .. } => Some(format!("move {reason}")),
             ServerFrame::Closed { error } => Some(format!("closed {}", error.code)),
         };
