@@ -97,6 +97,8 @@ define_system_codes! {
     Overloaded = "overloaded", NotExecuted, 429;
     /// The node is not in touch with a majority, or is not ready. Retry, on another node.
     Unavailable = "unavailable", NotExecuted, 503;
+    /// The cursor or call is from an epoch of this cluster that the node has not retired. Retry, on another node.
+    UnknownEpoch = "unknown_epoch", NotExecuted, 503;
     /// The procedure threw something other than an `AppError`.
     ProcedureFailed = "procedure_failed", Rejected, 422;
     /// The procedure used a row, key, event, task argument or result of the wrong type.
@@ -213,7 +215,12 @@ impl CallError {
     pub fn is_admission_refusal(&self) -> bool {
         matches!(
             self.system_code(),
-            Some(SystemCode::Overloaded | SystemCode::Unavailable | SystemCode::InvalidToken)
+            Some(
+                SystemCode::Overloaded
+                    | SystemCode::Unavailable
+                    | SystemCode::UnknownEpoch
+                    | SystemCode::InvalidToken
+            )
         )
     }
 

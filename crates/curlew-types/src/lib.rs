@@ -8,6 +8,7 @@ mod ids;
 pub mod inline;
 pub mod json;
 pub mod limits;
+mod lineage;
 pub mod msgpack;
 mod number;
 pub mod parallel;
@@ -21,6 +22,7 @@ pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, Revocat
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};
+pub use lineage::Lineage;
 pub use msgpack::ValueError;
 pub use number::is_rounded_integer;
 pub use payload::Payload;
