@@ -41,3 +41,18 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The data has passed 80% of its size limit. Delete data, or give the nodes more memory.
+  - name: the slower of two clocks sets cluster time, so the other node reports the offset
+    interval: 1m
+    input_series:
+      - { series: 'curlew_clock_offset_seconds{instance="n1"}', values: "-0.02 -0.02 0 0 0" }
+      - { series: 'curlew_clock_offset_seconds{instance="n2"}', values: "0.02 0.02 30 30 30" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: CurlewClockSkew, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: CurlewClockSkew
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: n2 }
+            exp_annotations:
+              summary: >-
+                The clock of n2 differs from cluster time by 30s.
+                Check NTP on every node: with two voters, the slower clock delays tasks and logins.

@@ -32,6 +32,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.member }} is {{ $value }} records behind."
+      - alert: CurlewClockSkew
+        expr: abs(curlew_clock_offset_seconds) > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The clock of {{ $labels.instance }} differs from cluster time by {{ $value | humanizeDuration }}.
+            Check NTP on every node: with two voters, the slower clock delays tasks and logins.
       - alert: CurlewDiskFull
         expr: increase(curlew_disk_full_errors_total[1m]) > 0
         labels: { severity: critical }

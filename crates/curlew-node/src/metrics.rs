@@ -42,6 +42,7 @@ pub(crate) struct NodeMetrics {
     tasks: IntGaugeVec,
     table_rows: IntGaugeVec,
     state_bytes: IntGaugeVec,
+    clock_offset: Gauge,
     elections: IntCounter,
     checkpoint_durations: Histogram,
     checkpoint_failures: IntCounter,
@@ -120,6 +121,10 @@ impl NodeMetrics {
                 "kind",
                 "The memory of the replicated state.",
             ),
+            clock_offset: public.add_metric(Gauge::new(
+                "curlew_clock_offset_seconds",
+                "How far this node's wall clock is ahead of the lower median of the voters' clocks.",
+            )),
             elections: public
                 .add_counter("curlew_elections_total", "The elections whose winner this node learned of."),
             checkpoint_durations: public
@@ -337,6 +342,7 @@ impl Observer for MetricsObserver {
             }
             Measurement::QueueSize(queue, size) => self.record_queue(queue, size),
             Measurement::State(version, time_ms) => self.record_state(version, time_ms),
+            Measurement::ClockOffset(offset_ms) => metrics.clock_offset.set(offset_ms as f64 / 1e3),
             Measurement::Memory(usage) => {
                 let sizes_bytes = [usage.live_bytes, usage.pinned_bytes, usage.reserved_bytes];
                 self.state_bytes.iter().zip(sizes_bytes).for_each(|(gauge, size)| gauge.set(size as i64));

@@ -1,13 +1,13 @@
-//! Estimates cluster time as the median of the reachable voters' wall clocks.
+//! Estimates cluster time as the lower median of the reachable voters' wall clocks.
+//!
+//! Time that is behind can catch up, while a task that ran early cannot be taken back. One fast clock is never the lower
+//! median of two or more, and a delay only lowers a report. See `journal/cluster-time.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How many of a member's reports [`RecentOffsets`] keeps: one second's.
 const RECENT_OFFSET_COUNT: usize = 10;
-
-/// A correct clock is at most this far behind the time of a committed record.
-const MAX_CLOCK_SKEW_MS: u64 = 1_000;
 
 /// What to add to this process's monotonic time, in milliseconds, to get some wall clock's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,64 +50,8 @@ impl RecentOffsets {
     }
 }
 
-/// Returns whether a clock that shows `wall_ms` is wrong, given a record that has committed at `committed_time_ms`.
-pub(crate) fn is_clock_slow(wall_ms: u64, committed_time_ms: u64) -> bool {
-    wall_ms.saturating_add(MAX_CLOCK_SKEW_MS) < committed_time_ms
-}
-
-/// Returns the median of `samples`, or `None` unless they come from a majority of `voter_count`.
-///
-/// An even count has two middle samples. One may be the wrong clock while the other is a report that
-/// was delayed, so `previous` counts as one more sample. It must not be ahead of the true time: time
-/// that is behind can catch up, while time that was committed cannot be taken back.
-pub(crate) fn choose_median(
-    samples: &mut [ClockOffset],
-    voter_count: usize,
-    previous: ClockOffset,
-) -> Option<ClockOffset> {
-    if samples.len() <= voter_count / 2 {
-        return None;
-    }
+/// Returns the lower median of `samples`, or `None` unless they come from a majority of `voter_count`.
+pub(crate) fn choose_lower_median(samples: &mut [ClockOffset], voter_count: usize) -> Option<ClockOffset> {
     samples.sort_unstable();
-    let (lower, upper) = (samples[(samples.len() - 1) / 2], samples[samples.len() / 2]);
-    Some(previous.clamp(lower, upper))
-}
-
-/// Returns whether the median of the sorted `samples` is right even if one of their clocks is wrong.
-pub(crate) fn is_median_confirmed(samples: &[ClockOffset]) -> bool {
-    match samples {
-        [lower, upper] => upper.0.abs_diff(lower.0) <= MAX_CLOCK_SKEW_MS,
-        _ => samples.len() > 2,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn check(samples: &[i64], voter_count: usize, previous: i64, expected: Option<i64>) {
-        let mut samples: Vec<_> = samples.iter().copied().map(ClockOffset).collect();
-        let actual = choose_median(&mut samples, voter_count, ClockOffset(previous));
-        assert_eq!(actual, expected.map(ClockOffset));
-    }
-
-    #[test]
-    fn one_wrong_clock_is_outvoted() {
-        check(&[9_000_000, 100, 101], 5, 0, Some(101));
-        check(&[-9_000_000, 100, 101, 102], 5, 0, Some(100));
-    }
-
-    #[test]
-    fn two_clocks_move_cluster_time_only_if_they_agree() {
-        check(&[-9_000_000, 100], 3, 98, Some(98));
-        check(&[-1800, 600], 3, 98, Some(98));
-        check(&[9_000_000, 100], 3, 98, Some(100));
-        check(&[9_000_000, 100], 3, 0, Some(100));
-    }
-
-    #[test]
-    fn a_minority_gives_no_estimate() {
-        check(&[100, 101], 5, 100, None);
-        check(&[100], 1, 0, Some(100));
-    }
+    (samples.len() > voter_count / 2).then(|| samples[(samples.len() - 1) / 2])
 }

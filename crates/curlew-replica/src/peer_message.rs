@@ -12,7 +12,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, Output, RouterInput, 
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 11;
+const FORMAT_VERSION: u8 = 12;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,10 +53,6 @@ pub enum PeerMessage {
 pub struct MemberReport {
     pub(crate) cluster_id: Option<u64>,
     pub(crate) wall_ms: u64,
-    /// Whether `wall_ms` is well before the time of its last applied record, which shows that its clock is wrong.
-    pub(crate) is_clock_slow: bool,
-    /// Its estimate of the cluster time, once more than one clock has supported that.
-    pub(crate) confirmed_time_ms: Option<u64>,
     pub(crate) role: Role,
     pub(crate) applied_seq: Seq,
     pub(crate) is_ready: bool,

@@ -120,8 +120,10 @@ impl TokenSigner {
     }
 
     fn mint_token_at(&self, local_time_ms: u64) -> String {
-        let time_ms = local_time_ms.saturating_sub(self.clock_lead_ms.load(Ordering::Relaxed));
-        let token = self.key.mint(&self.subject, &self.roles, time_ms, MINTED_TOKEN_TTL);
+        let lead_ms = self.clock_lead_ms.load(Ordering::Relaxed);
+        // Only the issue time moves back, because a gateway also checks the expiry against its own clock.
+        let ttl = MINTED_TOKEN_TTL + Duration::from_millis(lead_ms);
+        let token = self.key.mint(&self.subject, &self.roles, local_time_ms.saturating_sub(lead_ms), ttl);
         token.expect("the signer's identity is within the limits of a token")
     }
 }
@@ -286,6 +288,15 @@ mod tests {
         });
         let credential = Credential::Signer(Box::new(TokenSigner::new(secret, ADMIN_ROLE)));
         Connection { endpoints, credential, timeout: Duration::from_secs(20) }
+    }
+
+    #[test]
+    fn reissued_token_is_valid_on_a_gateway_whose_clock_is_far_ahead_of_the_cluster_time() {
+        let (secret, now_ms) = (ClusterSecret::generate([1; 32]), read_unix_time_ms());
+        let cluster_time_ms = now_ms - 2 * MINTED_TOKEN_TTL.as_millis() as u64;
+        let token = TokenSigner::new(&secret, ADMIN_ROLE).reissue_token(cluster_time_ms);
+        let identity = TokenKey::new(&secret).verify(&token, now_ms).unwrap();
+        assert!(identity.auth.get_issue_time_ms() <= cluster_time_ms + (read_unix_time_ms() - now_ms));
     }
 
     #[test]

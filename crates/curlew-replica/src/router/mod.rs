@@ -342,8 +342,6 @@ impl Router {
         let report = MemberReport {
             cluster_id: self.consensus.cluster_id,
             wall_ms: now.wall_ms,
-            is_clock_slow: crate::cluster_clock::is_clock_slow(now.wall_ms, self.version.time_ms()),
-            confirmed_time_ms: self.members.get_confirmed_time_ms(now.monotonic),
             role: self.consensus.role,
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
@@ -356,9 +354,7 @@ impl Router {
         }
         self.members.insert(now.monotonic, self.name.clone(), report);
         let ConsensusView { members, is_settled_voter, .. } = &*self.consensus;
-        if let Some(clock) =
-            self.members.update_clock(now.monotonic, members, *is_settled_voter, self.version.time_ms())
-        {
+        if let Some(clock) = self.members.update_clock(now.monotonic, members, *is_settled_voter) {
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
         }
         if self.consensus.role == Role::Leader
@@ -390,7 +386,9 @@ impl Router {
         self.watches.tick(now.monotonic, self.members.get_time_ms(now), &self.version, outbox);
         self.queries.tick(now.monotonic, outbox);
         outbox.record(Measurement::QueueSize(Queue::Mutations, self.replies.get_size()));
-        outbox.record(Measurement::State(&self.version, self.members.get_time_ms(now)));
+        let time_ms = self.members.get_time_ms(now);
+        outbox.record(Measurement::State(&self.version, time_ms));
+        outbox.record(Measurement::ClockOffset(now.wall_ms.wrapping_sub(time_ms).cast_signed()));
         let leader = self.consensus.leader.as_ref();
         self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
         // A node that is catching up would load every deploy in the log that it replays.

@@ -1,10 +1,14 @@
-//! A node with a wrong clock restarts while it reaches no peer, so it reports that clock as cluster
-//! time. A gateway that passed it on would make its clients stamp calls that have already expired.
+//! A node with a wrong clock restarts.
 
 use super::{accept_job, ms, run_scenario};
+use crate::application::Mutation;
+use crate::coverage::Path;
 use crate::host::{Exit, ThreadKind};
 use crate::network::{Closure, list_routes_between};
+use crate::world::World;
 
+/// The node reaches no peer, so it reports its clock as cluster time. A gateway that passed that on would make its
+/// clients stamp calls that have already expired.
 #[test]
 fn a_gateway_takes_cluster_time_only_from_a_node_that_serves() {
     run_scenario(|world, [leader, follower, wrong]| {
@@ -32,4 +36,30 @@ fn a_gateway_takes_cluster_time_only_from_a_node_that_serves() {
         world.open_routes(&[leader_routes, list_routes_between(&[wrong], &[leader])].concat());
         assert_eq!(world.wait_for_commit(call), None);
     });
+}
+
+#[test]
+fn a_wrong_clock_among_two_voters_delays_a_task_if_it_is_slow_and_never_advances_it() {
+    for error_ms in [3_600_000, -3_600_000] {
+        run_scenario(move |world, [leader, wrong, absent]| {
+            let call =
+                world.start_mutation(leader, Mutation::AcceptJob { job: 0, driver: 1, delay_ms: 20_000 });
+            assert_eq!(world.wait_for_commit(call), None);
+            let is_pending = |world: &World| world.checker.coverage.get_count(Path::TaskRun) == 0;
+            world.servers[wrong].clock_error_ms = error_ms;
+            world.restart_process(leader, Exit::Kill, ms(100));
+            world.restart_process(wrong, Exit::Kill, ms(100));
+            world.restart_process(absent, Exit::Kill, ms(25_000));
+            world.run_for(ms(19_000));
+            assert!(world.servers[leader].is_ready() && world.servers[wrong].is_ready() && is_pending(world));
+            world.run_for(ms(2_000));
+            assert_eq!(is_pending(world), error_ms < 0);
+
+            // Calls commit although cluster time stands still.
+            let call = world.start_mutation(leader, accept_job(0, 2));
+            world.wait_for_commit(call);
+            world.run_for(ms(5_500));
+            assert!(error_ms > 0 || !is_pending(world), "the third clock has not ended the delay");
+        });
+    }
 }
