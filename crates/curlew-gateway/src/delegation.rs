@@ -10,6 +10,7 @@ use curlew_protocol::access::{
     AccessCheck, AccessRequest, AccessResponse, AccessVerdict, MAX_CHECKS_PER_REQUEST,
 };
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
+use curlew_protocol::watch_link::{WatchRequest, WatchResponse};
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{Arguments, Auth, CallError, CallId, Payload, SystemCode};
 use serde::{Deserialize, Serialize};
@@ -84,7 +85,13 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
                 respond(LinkResponse::Access(AccessResponse::Checked { id: *id, verdicts }))
             })
         }
+        LinkRequest::Watch(WatchRequest::Start(watch)) => check_procedure(&watch.name, &watch.arguments)
+            .and_then(|()| restore_auth(tokens, &mut watch.auth, now_ms))
+            .map_err(|error| {
+                respond(LinkResponse::Watch(WatchResponse::Ended { watches: vec![watch.id], error }))
+            }),
         LinkRequest::RelayToLeader
+        | LinkRequest::Watch(WatchRequest::Stop(_) | WatchRequest::Acknowledge { .. })
         | LinkRequest::Probe { .. }
         | LinkRequest::ReportLoad(_)
         | LinkRequest::Echo

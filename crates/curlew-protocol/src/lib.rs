@@ -13,6 +13,7 @@ pub mod link;
 pub mod parts;
 pub mod patch;
 mod room_list;
+pub mod watch_link;
 
 pub use argument_types::decode_client_frame;
 pub use codec::{CodecError, Encoding};

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{AccessRequest, AccessResponse, AccessVerdict};
 use crate::admin::{AdminRequest, IMPORT_PROCEDURE};
+use crate::watch_link::{WatchRequest, WatchResponse};
 
 /// How often a node sends [`LinkResponse::Status`].
 pub const STATUS_INTERVAL_MS: u64 = 100;
@@ -110,6 +111,8 @@ pub enum LinkRequest {
     },
     /// Checks listeners' access again. Allowed only after `StreamStarted`.
     Access(AccessRequest),
+    /// Starts, stops or acknowledges live queries.
+    Watch(WatchRequest),
     /// Reports the gateway's load to the leader. Answered by `Loads`.
     ReportLoad(GatewayLoad),
     /// Makes a follower pass every later message of the link to and from the node that it now follows. It must
@@ -288,6 +291,8 @@ pub enum LinkResponse {
     },
     /// Part of the event stream: a verdict on listeners' access, or the end of one.
     Access(AccessResponse),
+    /// The results of live queries. They are in order among themselves, and independent of the event stream.
+    Watch(WatchResponse),
     /// Advises the gateway to stream from this member instead, which has fewer streams.
     MoveStream(NodeName),
     /// Answers `Probe`.

@@ -272,6 +272,7 @@ impl Core {
                 self.update_upstream();
             }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
+            LinkResponse::Watch(_) => {}
             LinkResponse::Access(response) => self.handle_access_response(response),
             LinkResponse::RevocationChecked { id, result } => {
                 if let Some(Requester::Hello(connection)) = self.requests.complete(id) {

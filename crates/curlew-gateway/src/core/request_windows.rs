@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use curlew_protocol::access::AccessRequest;
 use curlew_protocol::link::{LinkRequest, RequestId};
+use curlew_protocol::watch_link::WatchRequest;
 use curlew_types::Auth;
 
 use super::output::{LinkId, Output};
@@ -127,6 +128,7 @@ fn measure_request(request: &LinkRequest) -> usize {
         LinkRequest::Acknowledge { .. }
         | LinkRequest::ConfirmReceipt { .. }
         | LinkRequest::Echo
+        | LinkRequest::Watch(WatchRequest::Acknowledge { .. })
         | LinkRequest::Probe { .. }
         | LinkRequest::RelayToLeader
         | LinkRequest::ReportLoad(_) => return 0,
@@ -145,6 +147,10 @@ fn measure_request(request: &LinkRequest) -> usize {
             checks.iter().map(|check| measure_auth(&check.auth) + check.room.len()).sum()
         }
         LinkRequest::Access(AccessRequest::Release(grants)) => size_of_val(&grants[..]),
+        LinkRequest::Watch(WatchRequest::Start(watch)) => {
+            measure_auth(&watch.auth) + watch.arguments.payload.0.len()
+        }
+        LinkRequest::Watch(WatchRequest::Stop(watches)) => size_of_val(&watches[..]),
     };
     FIXED_FIELD_BYTES + variable_bytes
 }

@@ -275,7 +275,7 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
-            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
+            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) | LinkRequest::Watch(_) => {}
             LinkRequest::Probe { id } => {
                 self.responses
                     .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });

@@ -105,6 +105,7 @@ impl Router {
             LinkRequest::ConfirmReceipt { sent_bytes } => {
                 return outbox.respond(link, LinkResponse::ReceiptConfirmed { sent_bytes });
             }
+            LinkRequest::Watch(_) => return,
             LinkRequest::Echo => return outbox.respond(link, LinkResponse::Echo),
             LinkRequest::CheckRevocation { id, auth } => {
                 let result = self.version.check_revocation(&auth);
