@@ -5,6 +5,7 @@
 
 mod client_input;
 mod messages;
+mod patches;
 mod replication;
 mod schemas;
 mod script;
@@ -34,6 +35,7 @@ macro_rules! list_oracles {
             deploy: schemas::check_deploys, schemas::create_deploy_seeds;
             client_frame: messages::check_client_frame, messages::create_client_frame_seeds;
             server_frame: messages::check_server_frame, messages::create_server_frame_seeds;
+            patch: patches::check_patch, patches::create_patch_seeds;
             link_message: messages::check_link_message, messages::create_link_message_seeds;
             peer_message: messages::check_peer_message, messages::create_peer_message_seeds;
             transport_record: curlew_node::transport::oracles::check_records, messages::create_record_seeds;

@@ -71,6 +71,8 @@ pub(crate) fn create_client_frame_seeds() -> Vec<Vec<u8>> {
         r#"{"mutate":{"id":2,"name":"f","session":"f","epoch":"a","firstSentMs":1800000000000,"previous":0,"lowest":2}}"#,
         r#"{"join":{"id":3,"rooms":["a","b:1"],"query":{"name":"f","args":{}}}}"#,
         r#"{"resume":{"id":4,"rooms":["a"],"cursor":"a-3-1"}}"#,
+        r#"{"watch":{"id":5,"name":"f","args":{"a":1},"after":"a-3"}}"#,
+        r#"{"unwatch":{"id":5}}"#,
         r#"{"leave":{"rooms":["a"]}}"#,
         r#"{"addMember":{"name":"n4","peerAddress":"host:1"}}"#,
     ])
@@ -86,6 +88,8 @@ pub(crate) fn check_server_frame(bytes: &[u8]) -> bool {
 pub(crate) fn create_server_frame_seeds() -> Vec<Vec<u8>> {
     encode_both_ways(&[
         r#"{"welcome":{"name":"n1","epoch":"a","timeMs":1,"heartbeatMs":2,"tokenExpiresMs":3}}"#,
+        r#"{"results":{"seq":3,"cursor":"a-3","updates":[{"id":5,"result":null},{"id":6,"patch":{"items":[[0,1]]}}]}}"#,
+        r#"{"behind":{"ids":[5]}}"#,
         r#"{"reply":{"id":1,"error":{"source":"app","code":"c","message":"m","outcome":"rejected","data":[1]}}}"#,
         r#"{"joined":{"id":1,"result":null,"seq":3,"cursor":"a-3"}}"#,
         r#"{"events":{"room":"a","items":[[3,0,"b",{"c":0.5}],[4,1,"b",null]]}}"#,
