@@ -29,17 +29,13 @@ function listStringTypes(value: unknown, types: string[]): void {
 
 /** Adds `argTypes` if the arguments have a `bigint` or bytes, so that the node does not take those for strings. */
 function addArgumentTypes(frame: unknown): unknown {
-  const { query, mutate, join } = (frame ?? {}) as {
-    query?: Call;
-    mutate?: Call;
-    join?: { query: Call | null };
-  };
+  const bodies = (frame ?? {}) as Record<string, { args?: unknown; query?: Call | null } | undefined>;
+  const name = ["query", "mutate", "join", "watch"].find((frameName) => bodies[frameName]);
+  if (name === undefined) return frame;
   const types: string[] = [];
-  listStringTypes((query ?? mutate ?? join?.query)?.args, types);
+  listStringTypes((bodies[name]?.query ?? bodies[name])?.args, types);
   while (types[types.length - 1] === "s") types.pop();
-  if (types.length === 0) return frame;
-  const name = query ? "query" : mutate ? "mutate" : "join";
-  return { [name]: { ...(query ?? mutate ?? join), argTypes: types.join("") } };
+  return types.length === 0 ? frame : { [name]: { ...bodies[name], argTypes: types.join("") } };
 }
 
 function encodeJson(frame: unknown): string {

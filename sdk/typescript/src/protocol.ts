@@ -13,6 +13,9 @@ export const MAX_ROOM_ADDRESS_BYTES = 256;
 export const MAX_ROOMS_PER_CONNECTION = 4096;
 export const MAX_REQUESTS_PER_CONNECTION = 1024;
 
+/** The built-in query that returns the highest id of a session that has an outcome. */
+export const LAST_MUTATION_ID_QUERY = "$getLastMutationId";
+
 export interface Call {
   name: string;
   args: unknown;
@@ -34,6 +37,8 @@ export type ClientFrame =
   | { join: { id: number; rooms: string[]; query: Call | null; after: string | null } }
   | { resume: { id: number; rooms: string[]; cursor: string } }
   | { leave: { rooms: string[] } }
+  | { watch: Call & { id: number } }
+  | { unwatch: { id: number } }
   | { ping: { id?: number } }
   | { stay: Record<string, never> };
 
@@ -66,6 +71,18 @@ export type EventsFrame = {
   partial?: boolean;
 };
 
+/** It has at most one of `result`, `patch` and `error`. */
+export interface WatchUpdate {
+  id: number;
+  result?: unknown;
+  patch?: unknown;
+  error?: ErrorBody;
+  fieldTypes?: FieldTypes;
+}
+
+/** Unless it is `late`, all of the connection's live watches have their results at its position. */
+export type ResultsFrame = Position & { updates: WatchUpdate[]; late?: boolean };
+
 /** Exactly one key is present. */
 export interface ServerFrame {
   welcome?: WelcomeFrame;
@@ -75,6 +92,9 @@ export interface ServerFrame {
   events?: EventsFrame;
   gap?: { rooms: string[]; reason: string; seq: number };
   left?: { room: string; error: ErrorBody };
+  results?: ResultsFrame;
+  behind?: { ids: number[] };
+  unwatched?: { id: number; error: ErrorBody };
   heartbeat?: OptionalPosition & { timeMs: number; branch?: number; behind?: boolean; pingId?: number };
   parts?: { count: number };
   progress?: { needsToken?: boolean };

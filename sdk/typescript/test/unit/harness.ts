@@ -17,7 +17,8 @@ afterEach(() => {
   vi.unstubAllGlobals();
 });
 
-type FrameName = "hello" | "authenticate" | "query" | "mutate" | "join" | "resume" | "leave" | "ping";
+type KeyOfEach<Union> = Union extends unknown ? keyof Union : never;
+type FrameName = KeyOfEach<ClientFrame>;
 type FrameBody<Name extends FrameName> = Extract<ClientFrame, Record<Name, unknown>>[Name];
 
 export function createErrorBody(code: string, outcome: CurlewError["outcome"] = "not_executed") {
