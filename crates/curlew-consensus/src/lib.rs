@@ -21,6 +21,7 @@ mod follower;
 mod founding;
 mod group;
 mod leader;
+mod lineage;
 mod log;
 mod membership;
 mod message;

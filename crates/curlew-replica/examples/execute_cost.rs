@@ -152,12 +152,7 @@ impl Leader {
         }
         leader.state.set_epoch(EPOCH, StateConfig::default());
         leader.version = leader.state.publish();
-        let permit = Permit {
-            term: Term(1),
-            generation: 1,
-            start_index: LogIndex(0),
-            boot_branch: Default::default(),
-        };
+        let permit = Permit { term: Term(1), generation: 1, start_index: LogIndex(0) };
         leader.run_executor(vec![ExecutorInput::SetPermit(Some(permit))]);
         let curlew_bundler::Bundle { code, source_map, .. } =
             curlew_bundler::bundle_application(application).unwrap();

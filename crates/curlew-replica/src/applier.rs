@@ -64,6 +64,7 @@ impl Applier {
     ) -> Self {
         // Only the checkpoint of a restore holds the state of another epoch than its own.
         state.set_epoch(applied.get_epoch(), state_config);
+        state.set_lineage(applied.get_lineage());
         let version = state.publish();
         outbox.record(Measurement::Memory(state.get_memory_usage()));
         outbox.push(Output::Router(RouterInput::Applied {
@@ -96,6 +97,9 @@ impl Applier {
         outbox: &mut Outbox,
     ) -> bool {
         self.applied.advance(entry);
+        if entry.membership.is_some() {
+            self.state.set_lineage(self.applied.get_lineage());
+        }
         match &entry.payload {
             EntryPayload::Empty => false,
             EntryPayload::Epoch(epoch) => {

@@ -155,7 +155,12 @@ impl Mutation {
     ) -> bool {
         let create_expiry_error = |message| CallError::system(SystemCode::CallExpired, message);
         let error = if version.epoch() != self.epoch {
-            create_expiry_error("the call was first sent before the cluster was restored or recovered")
+            match version.get_lineage().check_epoch(self.epoch) {
+                Ok(()) => create_expiry_error(
+                    "the call was first sent before the cluster was restored or recovered",
+                ),
+                Err(error) => error.into_unknown(),
+            }
         } else if let Some(outcome) = version.get_outcome(self.auth.subject.as_deref(), &self.call_id) {
             // A revoked token may learn what happened up to its revocation, which the call may have caused.
             let revocation = version.check_revocation_before(&self.auth, outcome.seq).err();

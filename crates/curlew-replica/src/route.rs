@@ -21,6 +21,9 @@ pub(crate) enum Route {
 
 /// `passed_barrier` says whether `version` holds everything that committed before the request arrived.
 pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed_barrier: bool) -> Route {
+    if let Some(refusal) = refuse_unknown_epoch(version, after) {
+        return refusal;
+    }
     let end = version.cursor();
     let after = after.filter(|after| after.epoch == end.epoch);
     let has_applied = after.is_some_and(|after| after.position <= end.position);
@@ -38,6 +41,12 @@ pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed
     }
 }
 
+/// A caller that has seen an epoch which `version` has not retired may have seen writes that it lacks.
+fn refuse_unknown_epoch(version: &Version, after: Option<Cursor>) -> Option<Route> {
+    let after = after.filter(|after| after.epoch != version.epoch())?;
+    version.get_lineage().check_epoch(after.epoch).err().map(Route::Refuse)
+}
+
 /// As [`choose_read_route`], for a read that names something in the catalog. A name, an argument or a role that this
 /// node would refuse may come from a deploy that it has not applied, so only a barrier decides.
 fn choose_named_read_route(
@@ -46,7 +55,9 @@ fn choose_named_read_route(
     is_accepted: impl FnOnce() -> bool,
     passed_barrier: bool,
 ) -> Route {
-    choose_read_route(version, after.filter(|_| passed_barrier || is_accepted()), passed_barrier)
+    refuse_unknown_epoch(version, after).unwrap_or_else(|| {
+        choose_read_route(version, after.filter(|_| passed_barrier || is_accepted()), passed_barrier)
+    })
 }
 
 pub(crate) fn choose_call_route(version: &Version, call: &Call, passed_barrier: bool) -> Route {
@@ -59,12 +70,13 @@ pub(crate) fn choose_call_route(version: &Version, call: &Call, passed_barrier: 
             let has_outcome = || version.get_outcome(call.auth.subject.as_deref(), call_id).is_some();
             let is_retry = matches!(call_id, CallId::Key(_)) && has_outcome();
             if is_retry {
-                Route::Mutate
+                refuse_unknown_epoch(version, *after).unwrap_or(Route::Mutate)
             } else {
                 choose_named_read_route(version, *after, is_accepted, passed_barrier)
             }
         }
-        CallMode::Any { .. } | CallMode::Session { .. } => Route::Mutate,
+        CallMode::Any { after, .. } => refuse_unknown_epoch(version, *after).unwrap_or(Route::Mutate),
+        CallMode::Session { .. } => Route::Mutate,
     };
     refuse_revoked_read(version, &call.auth, route)
 }

@@ -48,7 +48,7 @@ pub use record::{CallOrigin, Effect, Origin, Record, TaskOccurrence};
 pub use size_limit::SizeLimit;
 pub use speculation::{Prediction, SerialCounts, Speculation, SpeculationError, Speculator, UnrecordedReads};
 pub use state::State;
-pub use store::{PAUSES_TREE, Reservation, TreeId};
+pub use store::{PAUSES_TREE, Reservation, SERIALS_TREE, TreeId};
 pub use task_positions::TaskPosition;
 pub use tasks::{DueTask, Recurrence, Task, TaskBacklog, TaskKey};
 pub use transaction::{MissingTarget, ScanOptions, ScheduleOptions, Transaction};

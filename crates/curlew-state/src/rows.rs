@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use curlew_btree::KeyRange;
+use curlew_types::msgpack::MAX_SAFE_INTEGER;
 use curlew_types::{IndexId, IndexSchema, TableError, TableId, TableSchema};
 
 use crate::encoding::{decode_value, encode_value};
@@ -138,6 +139,14 @@ pub(crate) fn read_serial(store: &impl ReadStore, table: TableId) -> i64 {
 
 pub(crate) fn write_serial(store: &mut impl WriteStore, table: TableId, serial: i64) {
     store.put(SERIALS_TREE, &table.0.to_be_bytes(), &encode_value(&serial));
+}
+
+/// Raises the highest serial key of `table` by `block_count` times 2^32. A table whose keys are that near to their limit
+/// skips half of the remaining ones instead, so that it still takes inserts.
+pub(crate) fn skip_serial_blocks(store: &mut impl WriteStore, table: TableId, block_count: u16) {
+    let serial = read_serial(store, table);
+    let skipped_count = (i64::from(block_count) << 32).min((MAX_SAFE_INTEGER - serial) / 2);
+    write_serial(store, table, serial + skipped_count);
 }
 
 pub(crate) fn delete_serial(store: &mut impl WriteStore, table: TableId) {

@@ -1,7 +1,9 @@
 //! The committed state and its one writer, which applies batches and publishes versions.
 
+use std::sync::Arc;
+
 use curlew_btree::{MemoryConfig, MemoryUsage};
-use curlew_types::{Access, Epoch};
+use curlew_types::{Access, Epoch, Lineage};
 
 use crate::apply::{BatchSpan, WriteTracking, apply_writes};
 use crate::batch::{BatchView, RecordView, decode_view};
@@ -21,6 +23,8 @@ use crate::{Applied, Batch, BatchError, BatchId, Effect, StateConfig, Version, r
 pub struct State {
     trees: Trees,
     metadata: Metadata,
+    /// Consensus stores it, so it is in no tree and no hash.
+    lineage: Arc<Lineage>,
     deployment: Deployment,
     /// See [`Self::compute_stored_hash`].
     stored_hash_offset: u128,
@@ -81,6 +85,19 @@ impl State {
     /// [helper](crate::run_apply_helper), which costs CPU time and can be preempted within its job.
     pub fn set_keeping_up(&mut self, is_keeping_up: bool) {
         self.is_keeping_up = is_keeping_up;
+    }
+
+    /// Sets the result of [`Version::get_lineage`] for later versions.
+    pub fn set_lineage(&mut self, lineage: Lineage) {
+        self.lineage = Arc::new(lineage);
+    }
+
+    /// Makes every table skip `block_count` blocks of serial keys, because lost records may have assigned them.
+    /// It adds no record, so it is only for the start of an epoch.
+    pub fn advance_serial_keys(&mut self, block_count: u16) {
+        for table in self.deployment.catalog.tables().filter(|table| table.has_serial_key()) {
+            rows::skip_serial_blocks(&mut self.trees, table.id, block_count);
+        }
     }
 
     /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.
@@ -166,6 +183,7 @@ impl State {
         Version::new(
             self.trees.take_snapshot(),
             self.metadata,
+            Arc::clone(&self.lineage),
             self.deployment.clone(),
             self.undo_log.clone(),
         )

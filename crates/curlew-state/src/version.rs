@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_btree::{Direction, KeyRange, Snapshot, TreeView};
 use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
-use curlew_types::{CallId, Catalog, Cursor, EndedBranches, Epoch, Seq, TableId};
+use curlew_types::{CallId, Catalog, Cursor, EndedBranches, Epoch, Lineage, Seq, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::deploy::{Bundle, Deployment, StagedDeploy, find_catalog};
@@ -28,6 +28,7 @@ pub struct Version(Arc<Contents>);
 struct Contents {
     trees: Snapshot,
     metadata: Metadata,
+    lineage: Arc<Lineage>,
     deployment: Deployment,
     data_bytes: u64,
     undo_log: UndoLog,
@@ -37,11 +38,12 @@ impl Version {
     pub(crate) fn new(
         trees: Snapshot,
         metadata: Metadata,
+        lineage: Arc<Lineage>,
         deployment: Deployment,
         undo_log: UndoLog,
     ) -> Self {
         let data_bytes = count_data_bytes(&trees);
-        Self(Arc::new(Contents { trees, metadata, deployment, data_bytes, undo_log }))
+        Self(Arc::new(Contents { trees, metadata, lineage, deployment, data_bytes, undo_log }))
     }
 
     pub(crate) fn metadata(&self) -> &Metadata {
@@ -60,6 +62,11 @@ impl Version {
     /// Returns the epoch, which is the default one until the first is set.
     pub fn epoch(&self) -> Epoch {
         self.metadata().epoch
+    }
+
+    /// Returns the epochs that its own has retired, by which a request's cursor is checked.
+    pub fn get_lineage(&self) -> &Lineage {
+        &self.0.lineage
     }
 
     /// Returns the end of the last applied record.

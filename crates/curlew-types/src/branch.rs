@@ -1,7 +1,7 @@
 //! Tells apart the records that share an epoch and their sequence numbers.
 //!
 //! Disks that are all rolled back to snapshots look like disks after a power loss, so the cluster goes on in its epoch
-//! and assigns sequence numbers again. The first leader to write after a restart therefore starts a *branch* with a
+//! and assigns sequence numbers again. The first record of every leader's term therefore starts a *branch* with a
 //! random name. Cursors name their branch, which exposes those of records that were lost.
 
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub struct EndedBranches(Vec<(Branch, Seq)>);
 
 impl EndedBranches {
     /// How many are remembered. A cursor of an older one counts as one of another history.
-    pub const MAX_COUNT: usize = 64;
+    pub const MAX_COUNT: usize = 4096;
 
     /// Adds `branch`, which ends with record `last_seq`.
     pub fn push(&mut self, branch: Branch, last_seq: Seq) {

@@ -315,10 +315,9 @@ impl Core {
             return self.refuse_operation(id, &kind, CallError::system(SystemCode::Overloaded, message));
         }
 
-        // The version includes the hold: through `after`, or through the barrier that its absence causes.
+        // The version includes the hold: through `after`, or through the barrier that its absence or another epoch causes.
         let start = if let OperationKind::Recheck { since, .. } = kind { since } else { frontier.position };
         let hold = connection.listener.position.max(start);
-        let after = after.filter(|after| after.epoch == frontier.epoch);
         let after = after.map(|after| Cursor { position: after.position.max(hold), ..after });
         let auth = connection.identity.auth.clone();
         let (mut keys, mut new_keys) = (Vec::with_capacity(rooms.len()), Vec::new());

@@ -222,10 +222,8 @@ impl Checkpointer {
             }
             RestoreRequest::Finish(expected) | RestoreRequest::FinishWithPausedTasks(expected) => {
                 let restore = self.restore.as_ref().ok_or_else(create_missing_error);
-                let mut backup = restore.and_then(|restore| restore.verify(&expected, self.run_parallel));
-                if should_pause_tasks {
-                    backup = backup.and_then(|backup| backup.pause_tasks(&self.store));
-                }
+                let backup = (restore.and_then(|restore| restore.verify(&expected, self.run_parallel)))
+                    .and_then(|backup| backup.prepare_first_state(&self.store, 1, should_pause_tasks));
                 match backup {
                     Ok(backup) => outbox.push(Output::Driver(DriverInput::BackupVerified(address, backup))),
                     Err(error) => outbox.refuse_admin(address, error),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use curlew_btree::{Direction, KeyRange};
 use curlew_consensus::AppliedState;
 use curlew_protocol::admin::BackupSummary;
-use curlew_state::{PAUSES_TREE, State};
+use curlew_state::{PAUSES_TREE, SERIALS_TREE, State};
 use curlew_storage::{Checkpoint, CheckpointStore, Manifest, StorageError};
 use curlew_types::parallel::{RunParallel, map_in_parallel};
 use curlew_types::{CallError, Term};
@@ -97,13 +97,25 @@ impl Restore {
 }
 
 impl VerifiedBackup {
-    /// Pauses every task, in the loaded state and in the files that peers and restarts load.
-    pub(super) fn pause_tasks(mut self, store: &CheckpointStore) -> Result<Self, CallError> {
-        self.state.pause_all_tasks();
-        let (version, mut entries) = (self.state.publish(), Vec::new());
-        let cursor = version.store().get_tree(PAUSES_TREE).range(KeyRange::ALL, Direction::Ascending);
-        cursor.for_each(|key, value| entries.push((key.to_vec(), value.to_vec())));
-        self.backup = store.replace_tree(&self.backup, PAUSES_TREE, entries).map_err(create_backup_error)?;
+    /// Skips `serial_block_count` blocks of serial keys, which records after the backup may have assigned, and pauses
+    /// every task if `should_pause_tasks`. It changes the loaded state, and the files that peers and restarts load.
+    pub(super) fn prepare_first_state(
+        mut self,
+        store: &CheckpointStore,
+        serial_block_count: u16,
+        should_pause_tasks: bool,
+    ) -> Result<Self, CallError> {
+        self.state.advance_serial_keys(serial_block_count);
+        if should_pause_tasks {
+            self.state.pause_all_tasks();
+        }
+        let version = self.state.publish();
+        for tree in [SERIALS_TREE, PAUSES_TREE] {
+            let mut entries = Vec::new();
+            let cursor = version.store().get_tree(tree).range(KeyRange::ALL, Direction::Ascending);
+            cursor.for_each(|key, value| entries.push((key.to_vec(), value.to_vec())));
+            self.backup = store.replace_tree(&self.backup, tree, entries).map_err(create_backup_error)?;
+        }
         Ok(self)
     }
 

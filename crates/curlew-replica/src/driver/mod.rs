@@ -195,13 +195,8 @@ impl Driver {
             last_batch_id: None,
             timed_round: None,
         });
-        let boot_branch = self.consensus.get_boot_branch();
-        let permit = next.map(|(writable, start_index)| Permit {
-            term: writable.term,
-            generation,
-            start_index,
-            boot_branch,
-        });
+        let permit =
+            next.map(|(writable, start_index)| Permit { term: writable.term, generation, start_index });
         outbox.push(Output::Executor(ExecutorInput::SetPermit(permit)));
         outbox.push(Output::Applier(ApplierInput::SetExecutorSubscription(permit.is_some())));
     }

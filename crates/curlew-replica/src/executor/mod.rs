@@ -32,7 +32,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_state::{DeployAdvance, SizeLimit, Version};
-use curlew_types::{Branch, LogIndex, Term};
+use curlew_types::{LogIndex, Term};
 
 pub(crate) use self::blame::BlamedWork;
 pub use self::blame::{BLAME_RETENTION, WorkId};
@@ -92,8 +92,6 @@ pub struct Permit {
     pub generation: u32,
     /// The end of the log when the permit was issued. The overlay starts on the state at this index.
     pub start_index: LogIndex,
-    /// See [`curlew_consensus::Consensus::get_boot_branch`].
-    pub boot_branch: (Branch, Term),
 }
 
 /// What became of the work that was offered to the speculation workers and that they finished in time.
@@ -177,7 +175,8 @@ impl Executor {
     ) {
         match &mut self.phase {
             Phase::Starting(permit) if index >= permit.start_index => {
-                self.phase = Phase::Running(Box::new(Pipeline::new(*permit, version)));
+                self.phase =
+                    Phase::Running(Box::new(Pipeline::new(*permit, version, self.scheduler.draw_branch())));
             }
             Phase::Running(pipeline) => {
                 let Scheduler { window, slow_calls, .. } = &self.scheduler;

@@ -53,12 +53,12 @@ struct OpenBatch {
 }
 
 impl Pipeline {
-    pub fn new(permit: Permit, base: Version) -> Self {
+    /// The first pipeline of a term to commit a record starts `new_branch`.
+    pub fn new(permit: Permit, base: Version, new_branch: Branch) -> Self {
         let last_batch_id = base.last_batch_id();
-        let (boot_branch, min_continued_term) = permit.boot_branch;
-        let is_continued = last_batch_id.term >= min_continued_term;
+        let is_continued = last_batch_id.term == permit.term;
         Self {
-            branch: if is_continued { last_batch_id.get_branch() } else { boot_branch },
+            branch: if is_continued { last_batch_id.get_branch() } else { new_branch },
             permit,
             overlay: Overlay::new(base),
             answers: Answers::default(),

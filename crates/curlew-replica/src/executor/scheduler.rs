@@ -7,7 +7,7 @@ use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_queue::FlowIds;
 use curlew_state::{Admission, CallOrigin, Overlay};
 use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_PENDING_MUTATIONS};
-use curlew_types::{CallError, RESERVED_PREFIX, Seq, SystemCode, TaskId};
+use curlew_types::{Branch, CallError, RESERVED_PREFIX, Seq, SystemCode, TaskId};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -170,6 +170,10 @@ impl Scheduler {
             }
             None => self.turns.charge(WorkKind::Task, run_time),
         }
+    }
+
+    pub fn draw_branch(&mut self) -> Branch {
+        Branch::from_random(self.random.next_u64())
     }
 
     fn draw_seed(&mut self) -> [u8; 32] {

@@ -79,12 +79,7 @@ impl Leader {
     }
 
     pub fn grant_permit(&mut self) {
-        let permit = Permit {
-            term: Term(1),
-            generation: self.generation,
-            start_index: LogIndex(0),
-            boot_branch: Default::default(),
-        };
+        let permit = Permit { term: Term(1), generation: self.generation, start_index: LogIndex(0) };
         self.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
         self.send_input(ExecutorInput::SetPermit(Some(permit)));
         self.publish_version();

@@ -110,8 +110,7 @@ impl Leader {
     }
 
     fn grant_permit(&mut self, generation: u32) {
-        let permit =
-            Permit { term: Term(1), generation, start_index: LogIndex(0), boot_branch: Default::default() };
+        let permit = Permit { term: Term(1), generation, start_index: LogIndex(0) };
         self.send_input(ExecutorInput::SetPermit(Some(permit)));
     }
 

@@ -51,12 +51,7 @@ impl Leader {
         };
         leader.executor.enable_speculation(SpeculationConfig::default());
         leader.send_input(ExecutorInput::SetClock(ClockOffset::new(START_MS, Duration::ZERO)));
-        let permit = Permit {
-            term: Term(1),
-            generation: 1,
-            start_index: LogIndex(0),
-            boot_branch: Default::default(),
-        };
+        let permit = Permit { term: Term(1), generation: 1, start_index: LogIndex(0) };
         leader.send_input(ExecutorInput::SetPermit(Some(permit)));
         let call = leader.create_add(0, "");
         leader.run_calls(vec![call]);

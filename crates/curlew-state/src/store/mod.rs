@@ -30,7 +30,7 @@ pub(crate) const BUNDLE_TREE: TreeId = 1;
 /// The sequence number of a recent deploy to its catalog. The last one is current.
 pub(crate) const CATALOGS_TREE: TreeId = 2;
 /// A table's id to the highest serial key that it has held.
-pub(crate) const SERIALS_TREE: TreeId = 3;
+pub const SERIALS_TREE: TreeId = 3;
 /// A task's key to the task.
 pub(crate) const TASKS_TREE: TreeId = 4;
 /// The time of a pending task's next attempt, followed by its key.

@@ -65,7 +65,7 @@ fn a_backup_under_load_restores_every_acknowledged_write_on_other_nodes() {
     let admin = create_caller(&cluster, "admin", "admin").with_url(&cluster.urls()[1]);
     let count = admin.call("countJobs", "{}").as_u64().unwrap();
     assert!(count >= min_count, "{count} jobs were restored, expected at least {min_count}");
-    assert_eq!(admin.call("createJob", json!({ "zone": 2 }))["id"], count + 1);
+    assert_eq!(admin.call("createJob", json!({ "zone": 2 }))["id"], (1 << 32) + count + 1);
 
     cluster.nodes_mut().iter_mut().for_each(|node| node.restart().unwrap());
     cluster.wait_until_ready().unwrap();
