@@ -51,7 +51,11 @@ fn the_least_limit_holds_while_its_voter_is_down() {
 fn random_load_at_the_limit_keeps_every_promise() {
     run_scenario(|world, members: [HostId; 3]| {
         // The limit is first too low for a zone's row, so that the tasks which add one are blocked.
-        for max_data_bytes in [60, MAX_DATA_BYTES] {
+        // The faults can prevent every call of a round, so rounds are added until the limit has rejected one.
+        for (round_index, max_data_bytes) in [60, MAX_DATA_BYTES].repeat(4).into_iter().enumerate() {
+            if round_index % 2 == 0 && world.checker.count_storage_full_records() > 0 {
+                break;
+            }
             world.restart_with_limit(&members, max_data_bytes);
             world.config.faults =
                 vec![Fault::PowerLoss, Fault::Partition, Fault::StalledThread, Fault::Deploy];

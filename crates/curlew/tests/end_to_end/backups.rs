@@ -162,7 +162,7 @@ fn an_edited_task_runs_once_as_edited_after_a_restore() {
     let admin = create_caller(&cluster, "admin", "admin");
     admin.call("open", "{}");
     wait_until("the task has run", || admin.call("list", "{}")[1] == Value::Null);
-    assert_eq!(admin.call("list", "{}")[0], json!([{ "id": 1, "note": "edited" }]));
+    assert_eq!(admin.call("list", "{}")[0], json!([{ "id": (1_u64 << 32) + 1, "note": "edited" }]));
 }
 
 #[test]

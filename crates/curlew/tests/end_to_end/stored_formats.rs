@@ -97,7 +97,9 @@ impl Fixture {
         // A node that took its checkpoint for damaged would reach the same contents from its log.
         assert!(!fs::read_to_string(cluster.nodes()[0].log_file()).unwrap().contains("damaged"));
 
-        assert_eq!(admin.call("openShop", json!({ "name": "new", "articleCount": 2 })), LAST_SHOP_ID + 1);
+        let skipped_key_count = if name == "backup" { 1 << 32 } else { 0 };
+        let shop_id = admin.call("openShop", json!({ "name": "new", "articleCount": 2 }));
+        assert_eq!(shop_id, LAST_SHOP_ID + skipped_key_count + 1);
         let duplicate = admin.send("openShop", json!({ "name": "north", "articleCount": 0 }));
         duplicate.expect_error(409, "duplicate_key", "rejected");
         admin.call("closeShop", json!({ "name": "new" }));
