@@ -6,6 +6,9 @@ use std::time::{Duration, Instant};
 
 use curlew_protocol::frame::JoinQuery;
 use curlew_types::{CallError, Cursor, Payload, RoomAddress, SystemCode};
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
@@ -13,7 +16,9 @@ use crate::driver::{Driver, TokenSource};
 use crate::endpoint::Endpoints;
 use crate::sans_io::{
     ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions, SubscriptionItem,
+    WatchItem,
 };
+use crate::watch::{Watch, WatchSender};
 
 /// The time in each `READER_WAIT_PERIOD` for which the client's task may wait for readers, and so delay replies.
 const MAX_READER_WAIT: Duration = Duration::from_millis(200);
@@ -37,7 +42,7 @@ impl Default for ClientOptions {
 }
 
 /// A connection to a cluster that moves between nodes by itself. Clones share it, and it closes
-/// when the last clone and the last [`Subscription`] are dropped.
+/// when the last clone, [`Subscription`] and [`Watch`] are dropped.
 ///
 /// A request is queued when its method is called, not when its future is first polled, so
 /// mutations run in the order of their calls. Dropping a call's future does not cancel it.
@@ -62,6 +67,11 @@ enum Request {
         query: Option<JoinQuery>,
         join: PendingJoin,
     },
+    Watch {
+        name: Arc<str>,
+        args: Payload,
+        sender: WatchSender,
+    },
 }
 
 struct PendingJoin {
@@ -82,6 +92,8 @@ impl Client {
             calls: HashMap::new(),
             joins: HashMap::new(),
             subscriptions: HashMap::new(),
+            watches: HashMap::new(),
+            dropped_watches: FuturesUnordered::new(),
             reader_wait_budget: ReaderWaitBudget::default(),
         };
         tokio::spawn(task.run(request_receiver, leave_receiver));
@@ -103,7 +115,8 @@ impl Client {
         self.submit_call(false, name, args, options)
     }
 
-    /// Calls a mutation, which runs at most once and never before this client's earlier ones.
+    /// Calls a mutation, which runs at most once and never before this client's earlier ones. When it
+    /// resolves, each [`Watch`] of the client reflects it, or is not live.
     pub fn mutate(&self, name: &str, args: Payload) -> impl Future<Output = Reply> + Send + use<> {
         self.mutate_with_options(name, args, RequestOptions::default())
     }
@@ -131,6 +144,16 @@ impl Client {
             submission?;
             receiver.await.map_err(|_| create_stopped_error(SystemCode::Unavailable))?
         }
+    }
+
+    /// Keeps a query's result current, across reconnects.
+    pub fn watch(&self, name: &str, args: Payload) -> Watch {
+        let (sender, watch) = Watch::create_channel();
+        let items = sender.items.clone();
+        if let Err(error) = self.submit_request(Request::Watch { name: name.into(), args, sender }) {
+            items.send_replace(Some(WatchItem::Ended(error)));
+        }
+        watch
     }
 
     /// Returns a receiver of the connection state.
@@ -257,6 +280,9 @@ struct ClientTask {
     calls: HashMap<RequestId, oneshot::Sender<Reply>>,
     joins: HashMap<RequestId, (Vec<RoomAddress>, PendingJoin)>,
     subscriptions: HashMap<RequestId, SubscriptionSender>,
+    watches: HashMap<RequestId, watch::Sender<Option<WatchItem>>>,
+    /// Each future ends with a watch's id when the application drops it.
+    dropped_watches: FuturesUnordered<BoxFuture<'static, RequestId>>,
     reader_wait_budget: ReaderWaitBudget,
 }
 
@@ -267,7 +293,7 @@ impl ClientTask {
         mut leaves: mpsc::UnboundedReceiver<RequestId>,
     ) {
         let mut has_handles = true;
-        while has_handles || !self.calls.is_empty() {
+        while has_handles || !self.calls.is_empty() || !self.watches.is_empty() {
             tokio::select! {
                 request = requests.recv(), if has_handles => {
                     has_handles = request.is_some();
@@ -279,6 +305,10 @@ impl ClientTask {
                 Some(id) = leaves.recv() => {
                     self.subscriptions.remove(&id);
                     self.driver.core_mut().leave(id);
+                }
+                Some(id) = self.dropped_watches.next() => {
+                    self.watches.remove(&id);
+                    self.driver.core_mut().unwatch(id);
                 }
                 notification = self.driver.next_notification() => {
                     if let Notification::Item { id, .. } = &notification
@@ -308,6 +338,15 @@ impl ClientTask {
                     Err(error) => drop(reply.send(error.into())),
                 }
             }
+            Request::Watch { name, args, sender: WatchSender { items, dropped } } => {
+                match core.watch(now, name, args) {
+                    Ok(id) => {
+                        self.watches.insert(id, items);
+                        self.dropped_watches.push(dropped.map(move |_| id).boxed());
+                    }
+                    Err(error) => drop(items.send_replace(Some(WatchItem::Ended(error)))),
+                }
+            }
             Request::Join { mut rooms, query, join } => {
                 rooms.sort_unstable();
                 rooms.dedup();
@@ -331,8 +370,20 @@ impl ClientTask {
                 let _ = sender.send(result.map(|joined| self.open_subscription(id, client, joined, rooms)));
             }
             Notification::Item { id, item } => self.deliver_item(id, item),
+            Notification::Watches { items, .. } => {
+                items.into_iter().for_each(|(id, item)| self.deliver_watch_item(id, item));
+            }
             Notification::Moved { .. } => {}
             Notification::State(state) => drop(self.state.send_replace(state)),
+        }
+    }
+
+    fn deliver_watch_item(&mut self, id: RequestId, item: WatchItem) {
+        let Some(sender) = self.watches.get(&id) else { return };
+        let has_ended = matches!(item, WatchItem::Ended(_));
+        sender.send_replace(Some(item));
+        if has_ended {
+            self.watches.remove(&id);
         }
     }
 

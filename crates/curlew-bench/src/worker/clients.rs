@@ -432,6 +432,7 @@ impl Clients {
                     connection.link.get_core().map_or(0, |core| core.endpoint_index()) as NodeIndex;
                 connection.start_outage(OutageCause::Server, now_us);
             }
+            Notification::Watches { .. } => {}
             Notification::Moved { endpoint_index } => {
                 connection.node = endpoint_index as NodeIndex;
                 connection.listener.move_count += 1;

@@ -65,7 +65,17 @@ impl ClientCore {
                 self.handle_joined(id, Joined { result, cursor });
             }
             (_, ServerFrame::Events { room, items, partial }) => self.handle_events(&room, items, partial),
-            (_, ServerFrame::Results { .. } | ServerFrame::Behind { .. } | ServerFrame::Unwatched { .. }) => {
+            (_, ServerFrame::Results { cursor, late, updates, .. }) => {
+                self.observe_cursor(cursor);
+                if let Err(reason) =
+                    self.watches.handle_results(cursor, late, updates, &mut self.notifications)
+                {
+                    self.handle_disconnected(now, reason);
+                }
+            }
+            (_, ServerFrame::Behind { ids }) => self.watches.handle_behind(&ids, &mut self.notifications),
+            (_, ServerFrame::Unwatched { id, error }) => {
+                self.handle_unwatched(now, id, convert_error_body(error))
             }
             (_, ServerFrame::Gap { rooms, reason, seq }) => self.handle_gap(rooms, reason, seq),
             (_, ServerFrame::Left { room, error }) => self.evict_room(&room, &convert_error_body(error)),
@@ -190,14 +200,20 @@ impl ClientCore {
         if let Some(cursor) = cursor {
             self.observe_cursor(cursor);
         }
-        let is_call =
-            self.requests.get_mut(id).is_some_and(|request| !matches!(request.body, Body::Join { .. }));
+        let body = self.requests.get_mut(id).map(|request| &request.body);
+        let is_mutation = matches!(body, Some(Body::Mutation { .. }));
+        let is_call = is_mutation || matches!(body, Some(Body::Query { .. }));
         match (result, resume_failure_count) {
             (Err(error), Some(failure_count)) => self.handle_refused_resume(now, error, failure_count),
             (Err(error), None) if cursor.is_none() || !is_call => self.handle_unstored_error(now, id, error),
             (result, _) if is_call => {
                 self.requests.finish_call(now, id, &result);
-                self.notifications.push_back(Notification::Reply { id, reply: Reply { result, cursor } });
+                let reply = Reply { result, cursor };
+                if is_mutation {
+                    self.watches.handle_mutation_reply(now, id, reply, &mut self.notifications);
+                } else {
+                    self.notifications.push_back(Notification::Reply { id, reply });
+                }
             }
             _ => {}
         }
@@ -253,6 +269,19 @@ impl ClientCore {
             let hint = read_retry_hint(&error).map(|(delay, _)| delay);
             let retry_at = now + hint.unwrap_or_else(|| draw_backoff(&mut self.rng, failure_count));
             connection.resume = Resume::Waiting { retry_at, failure_count: failure_count + 1 };
+        }
+    }
+
+    fn handle_unwatched(&mut self, now: Duration, id: RequestId, error: CallError) {
+        let Some(failure_count) = self.watches.get_failure_count(id) else { return };
+        if self.can_refresh_token(&error) || self.should_switch_node(&error, failure_count) {
+            self.handle_connection_error(now, error);
+        } else if is_transient(&error) {
+            let hint = read_retry_hint(&error).map_or(Duration::ZERO, |(delay, _)| delay);
+            let delay = hint.max(draw_backoff(&mut self.rng, failure_count));
+            self.watches.schedule_retry(id, now + delay, &mut self.notifications);
+        } else {
+            self.watches.end_watch(id, error, &mut self.notifications);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_protocol::frame::ClientFrame;
 use curlew_types::{CallError, CallResult, Cursor, GapReason, NodeName, Payload, RoomAddress, Seq};
 
-/// Names a query, a mutation or a join. A join's id also names its subscription.
+/// Names a query, a mutation, a watch or a join. A join's id also names its subscription.
 pub type RequestId = u64;
 
 /// The settings of a [`ClientCore`](super::ClientCore).
@@ -111,6 +111,14 @@ pub enum Notification {
         /// The item.
         item: SubscriptionItem,
     },
+    /// Watches have changed together. Apply all items before showing any of them.
+    Watches {
+        /// Where every live watch now has its result, including those without an item. It is `None` if
+        /// the live watches did not advance.
+        live_cursor: Option<Cursor>,
+        /// At most one item for each watch.
+        items: Vec<(RequestId, WatchItem)>,
+    },
     /// The client has moved without an outage. [`ConnectionState::Connected`] follows.
     Moved {
         /// The endpoint from which the later notifications come.
@@ -190,6 +198,34 @@ pub struct RoomEvent {
     /// Whether it is the subscription's last event of its record, which is one transaction. A record's
     /// events become available together.
     pub is_record_end: bool,
+}
+
+/// One element of a watch's stream.
+#[derive(Clone, Debug, PartialEq)]
+pub enum WatchItem {
+    /// The query's result has changed, or has started or stopped being live.
+    Snapshot(WatchSnapshot),
+    /// The watch gets no more results, because it was refused or the client was closed.
+    Ended(CallError),
+}
+
+/// A watched query's result at one position of the log.
+#[derive(Clone, Debug, PartialEq)]
+pub struct WatchSnapshot {
+    /// What the query returns or throws at `cursor`. A query that throws stays watched.
+    pub result: CallResult,
+    /// The end of the record at which `result` holds.
+    pub cursor: Cursor,
+    /// Whether the result is being kept current, and reflects every mutation that this client has a reply to.
+    /// It is `false` while the client reconnects or the query is behind.
+    pub is_live: bool,
+}
+
+impl WatchSnapshot {
+    /// Returns the sequence number that `cursor` points into.
+    pub fn seq(&self) -> Seq {
+        self.cursor.position.seq
+    }
 }
 
 /// Whether the client is served.

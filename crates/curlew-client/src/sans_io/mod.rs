@@ -10,6 +10,7 @@ mod requests;
 mod rooms;
 mod standby;
 mod token;
+mod watches;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -25,13 +26,14 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::interface::{
     Command, ConnectionState, CoreConfig, Joined, Notification, Reply, RequestId, RequestOptions, RoomEvent,
-    SubscriptionItem,
+    SubscriptionItem, WatchItem, WatchSnapshot,
 };
 use self::liveness::{Liveness, Verdict};
 use self::requests::{Body, Requests, SendContext};
 use self::rooms::Rooms;
 use self::standby::{MoveCause, Standby};
 use self::token::{Token, read_subject};
+use self::watches::Watches;
 use crate::failure::{draw_backoff, is_skipped_by_leader, report_unstored};
 
 /// How long a connection may take to reach `welcome`. Each failure in a row adds a second.
@@ -113,6 +115,7 @@ pub struct ClientCore {
     session: SessionId,
     requests: Requests,
     rooms: Rooms,
+    watches: Watches,
     /// Every event of every subscription up to this cursor was delivered, or a gap notice for it.
     stream_cursor: Option<Cursor>,
     /// The events of a record whose end has not arrived. The next connection repeats them.
@@ -154,6 +157,7 @@ impl ClientCore {
             branch: None,
             requests: Requests::default(),
             rooms: Rooms::default(),
+            watches: Watches::default(),
             stream_cursor: None,
             open_record: Vec::new(),
             newest_cursor: None,
@@ -186,7 +190,7 @@ impl ClientCore {
     }
 
     /// Calls a mutation, which runs at most once and never before this client's earlier ones. It
-    /// ends with [`Notification::Reply`].
+    /// ends with [`Notification::Reply`], when each watch reflects the mutation or is not live.
     pub fn mutate(&mut self, now: Duration, name: Arc<str>, args: Payload) -> Result<RequestId, CallError> {
         self.mutate_with_options(now, name, args, RequestOptions::default())
     }
@@ -233,7 +237,28 @@ impl ClientCore {
         self.send_leave(rooms);
     }
 
-    /// Stops permanently. Pending requests fail, and subscriptions lose their rooms.
+    /// Keeps a query's result current, across reconnects. Its items come in [`Notification::Watches`].
+    pub fn watch(&mut self, now: Duration, name: Arc<str>, args: Payload) -> Result<RequestId, CallError> {
+        check_call(&name, &args)?;
+        Body::Query { name: name.clone(), args: args.clone() }.check_frame_bytes()?;
+        if let Phase::Closed(error) = &self.phase {
+            return Err(error.clone());
+        }
+        let id = self.requests.allocate_id();
+        self.watches.insert_watch(id, name, args);
+        self.cancel_idle_delay();
+        self.flush_requests(now);
+        Ok(id)
+    }
+
+    /// Ends a watch. No item for `id` is queued afterwards.
+    pub fn unwatch(&mut self, id: RequestId) {
+        if self.watches.remove_watch(id, &mut self.notifications) {
+            self.commands.push_back(Command::Send(ClientFrame::Unwatch { id }));
+        }
+    }
+
+    /// Stops permanently. Pending requests fail, subscriptions lose their rooms, and watches end.
     pub fn close(&mut self) {
         self.close_with(CallError::system(SystemCode::Unavailable, "the client is closed"));
     }
@@ -319,6 +344,7 @@ impl ClientCore {
             self.abandon_request(id, cause);
         }
         self.requests.release_due_retries(now);
+        self.watches.handle_timeout(now, &mut self.notifications);
         if self.standby.as_ref().is_some_and(|standby| now >= standby.deadline) {
             self.handle_standby_disconnected(now);
         }
@@ -338,10 +364,18 @@ impl ClientCore {
             Phase::Open(connection) => Some(connection.liveness.next_timeout()),
         };
         let standby_timeout = self.standby.as_ref().map(|standby| standby.deadline);
-        [phase_timeout, standby_timeout, self.token.next_timeout(), self.requests.next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        let can_send = matches!(self.phase, Phase::Open(_)) && self.standby.is_none();
+        let watch_timeout = self.watches.next_timeout(can_send);
+        [
+            phase_timeout,
+            standby_timeout,
+            watch_timeout,
+            self.token.next_timeout(),
+            self.requests.next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Returns the next I/O to perform.
@@ -441,6 +475,7 @@ impl ClientCore {
         }
         self.requests.reset_connection();
         self.rooms.reset_connection();
+        self.watches.reset_connection(&mut self.notifications);
         self.open_record.clear();
     }
 
@@ -452,7 +487,9 @@ impl ClientCore {
 
     fn is_answer_owed(&self) -> bool {
         let Phase::Open(connection) = &self.phase else { return false };
-        self.requests.is_answer_owed() || !connection.unanswered_joins.is_empty()
+        self.requests.is_answer_owed()
+            || self.watches.is_answer_owed()
+            || !connection.unanswered_joins.is_empty()
     }
 
     /// Sends a new token, and the ready requests that fit the window.
@@ -471,7 +508,9 @@ impl ClientCore {
             after: self.newest_cursor,
             is_resuming: connection.resume != Resume::Done,
         };
-        while let Some(frame) = self.requests.pop_frame(&context) {
+        while let Some(frame) =
+            self.requests.pop_frame(&context).or_else(|| self.watches.pop_frame(now, context.after))
+        {
             if let ClientFrame::Join { id, rooms, .. } = &frame {
                 self.rooms.pin_rooms(rooms);
                 connection.unanswered_joins.insert(*id, rooms.clone());
@@ -575,6 +614,7 @@ impl ClientCore {
         for id in self.requests.list_ids() {
             self.abandon_request(id, error.clone());
         }
+        self.watches.end_all(&error, &mut self.notifications);
         for room in self.rooms.list_addresses() {
             self.evict_room(&room, &error);
         }

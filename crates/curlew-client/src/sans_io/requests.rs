@@ -39,6 +39,17 @@ impl Body {
         }
     }
 
+    /// Returns the size of the request's frame, unless a node would refuse it.
+    pub(super) fn check_frame_bytes(&self) -> Result<usize, CallError> {
+        let frame_bytes = self.estimate_frame_bytes();
+        if frame_bytes > MAX_REQUEST_BYTES {
+            let message =
+                format!("the request has {frame_bytes} bytes, and the limit is {MAX_REQUEST_BYTES}");
+            return Err(CallError::system(SystemCode::RequestTooLarge, message));
+        }
+        Ok(frame_bytes)
+    }
+
     fn estimate_frame_bytes(&self) -> usize {
         FRAME_OVERHEAD_BYTES
             + match self {
@@ -126,12 +137,7 @@ impl Requests {
         options: RequestOptions,
         config: &CoreConfig,
     ) -> Result<RequestId, CallError> {
-        let frame_bytes = body.estimate_frame_bytes();
-        if frame_bytes > MAX_REQUEST_BYTES {
-            let message =
-                format!("the request has {frame_bytes} bytes, and the limit is {MAX_REQUEST_BYTES}");
-            return Err(CallError::system(SystemCode::RequestTooLarge, message));
-        }
+        let frame_bytes = body.check_frame_bytes()?;
         if self.pending.len() >= config.max_pending_requests
             || self.pending_bytes + frame_bytes > config.max_pending_bytes
         {

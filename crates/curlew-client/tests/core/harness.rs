@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_client::{ClientCore, Command, CoreConfig, Notification, RequestId, SubscriptionItem};
+use curlew_client::{ClientCore, Command, CoreConfig, Notification, RequestId, SubscriptionItem, WatchItem};
 use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, ErrorBody, ServerFrame};
 use curlew_types::{CallError, Cursor, Epoch, Payload, RoomAddress, Seq, SystemCode};
@@ -171,6 +171,21 @@ impl Harness {
         let describe_notification = |notification| {
             let (id, text) = match notification {
                 Notification::State(_) | Notification::Moved { .. } => return None,
+                Notification::Watches { items, .. } => {
+                    let describe_item = |(id, item)| match item {
+                        WatchItem::Snapshot(snapshot) => {
+                            let (seq, status) =
+                                (snapshot.seq(), if snapshot.is_live { "live" } else { "stale" });
+                            let text = snapshot
+                                .result
+                                .map_or_else(describe_error, |result| result.to_json().unwrap());
+                            format!("{id}: {text} {status} at {seq}")
+                        }
+                        WatchItem::Ended(error) => format!("{id}: ended {}", error.code),
+                    };
+                    let texts: Vec<String> = items.into_iter().map(describe_item).collect();
+                    return (!texts.is_empty()).then(|| texts.join(", "));
+                }
                 Notification::Reply { id, reply } => {
                     (id, reply.result.map_or_else(describe_error, |_| "ok".into()))
                 }

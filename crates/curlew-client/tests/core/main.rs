@@ -8,3 +8,4 @@ mod moves;
 mod overload;
 mod rooms;
 mod simulation;
+mod watches;

@@ -221,7 +221,7 @@ impl Simulation {
                     assert_eq!(&*event.room, *room);
                     assert_no_event_between(room, last_seq.replace(seq).unwrap(), seq);
                 }
-                Notification::State(_) | Notification::Moved { .. } => {}
+                Notification::State(_) | Notification::Moved { .. } | Notification::Watches { .. } => {}
             }
         }
     }

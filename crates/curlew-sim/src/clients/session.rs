@@ -380,6 +380,7 @@ impl World {
             Notification::State(ConnectionState::Closed { error }) => {
                 panic!("session {index} was closed: {error}")
             }
+            Notification::Watches { .. } => {}
             Notification::Moved { .. } => {
                 session.move_count += 1;
                 checker.coverage.record(Path::ClientMoved);

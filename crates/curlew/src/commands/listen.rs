@@ -46,7 +46,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
                 print_item(item, &mut remaining_rooms)?;
             }
             Notification::State(state) => report_connection_state(&state, &mut last_notice),
-            Notification::Reply { .. } | Notification::Moved { .. } => {}
+            Notification::Reply { .. } | Notification::Moved { .. } | Notification::Watches { .. } => {}
         }
     }
     Ok(())
