@@ -19,6 +19,8 @@ pub const MAX_IDENTIFIER_BYTES: usize = 256;
 pub const MAX_TOKEN_BYTES: usize = 8 * KIB;
 /// The rooms of one connection.
 pub const MAX_ROOMS_PER_CONNECTION: usize = 4096;
+/// The live queries of one connection.
+pub const MAX_WATCHES_PER_CONNECTION: usize = 4096;
 /// How long the verdict of a room's access function holds, if the function read the time.
 pub const ACCESS_TIME_VALIDITY_MS: u64 = 1_000;
 /// The unanswered requests of one connection.
