@@ -129,7 +129,12 @@ impl LocalCluster {
                 Some(&["init"])
             } else if recovers_copies
                 && matches_all_nodes(|status| {
-                    status.detail.as_ref().is_some_and(|detail| detail.contains(COPIED_MAJORITY_DETAIL))
+                    // An interrupted recovery leaves sealed nodes.
+                    status.role == Role::Sealed
+                        || status
+                            .detail
+                            .as_ref()
+                            .is_some_and(|detail| detail.contains(COPIED_MAJORITY_DETAIL))
                 })
             {
                 Some(&["recover", "--accept-data-loss"])

@@ -79,6 +79,16 @@ pub struct DeployReport {
     pub backfill_row_count: u64,
 }
 
+/// The response to [`AdminRequest::ReadmitMember`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ReadmitReport {
+    /// The prefix of the kept files in the node's data directory, or `None` if the node's data is not replaced.
+    pub kept_prefix: Option<String>,
+    /// How many of the node's records the cluster lacks, or `None` if the logs no longer show that.
+    pub missing_record_count: Option<u64>,
+}
+
 /// The response to [`AdminRequest::Verify`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VerifyReport {

@@ -447,6 +447,8 @@ pub enum Role {
     Learner,
     /// It does not yet trust its disk.
     Recovering,
+    /// It has stopped for a recovery, and takes no part until `curlew recover` or `curlew member readmit` moves it.
+    Sealed,
     /// It belongs to no cluster yet.
     Uninitialized,
     /// It is a standalone gateway.
