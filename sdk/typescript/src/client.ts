@@ -19,9 +19,17 @@ import {
   type WelcomeFrame,
 } from "./protocol.ts";
 import { RecordAssembler, type StreamEvent } from "./records.ts";
-import { captureMutation, mayHaveRun, type Request, type RequestBody, Requests } from "./requests.ts";
+import {
+  captureMutation,
+  isRetriedMutation,
+  mayHaveRun,
+  type Request,
+  type RequestBody,
+  Requests,
+} from "./requests.ts";
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
-import { getLocalId, type SavedMutation, type SavedState } from "./stored-value.ts";
+import type { MutationEntry, OwnedSlot } from "./store-slot.ts";
+import type { SavedState } from "./stored-value.ts";
 import { readSubject, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
@@ -103,8 +111,6 @@ export class CurlewClient {
   private currentState: ConnectionState = { status: "connecting" };
   private readonly stateListeners = new Set<(state: ConnectionState) => void>();
   private node = "";
-  /** The number of the application's listeners that are on the call stack. */
-  private listenerDepth = 0;
   /** The subject to which every request belongs, once it is known. It is `null` for an anonymous client. */
   private subject: string | null | undefined;
   /** Whether this client's own options or token have named `subject`, and not only the saved state. */
@@ -118,6 +124,8 @@ export class CurlewClient {
   private readonly memberships = new Memberships();
   /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
   private streamCursor: string | undefined;
+  /** Whether the restored subscriptions have yet to get the gap notice of `SavedState.hasGap`. */
+  private hasSavedGap = false;
   /** The newest position of `epoch` in any frame. */
   private newestPosition: Position | undefined;
   /**
@@ -146,9 +154,15 @@ export class CurlewClient {
       maxPendingRequests: checkPositive("maxPendingRequests", options.maxPendingRequests ?? 16_384),
       maxPendingBytes: checkPositive("maxPendingBytes", options.maxPendingBytes ?? 64 * 1024 * 1024),
     };
-    const scheduleSave = options.persistence && (() => this.persistence?.scheduleSave());
-    this.requests = new Requests(limits, () => this.flushRequests(), scheduleSave);
-    const savedState = options.persistence?.store.claimState();
+    const saved = options.persistence?.store.claimSlot();
+    this.requests = new Requests(
+      limits,
+      () => this.flushRequests(),
+      saved && {
+        saveMutation: (request) => this.persistence?.saveMutation(request.id, captureMutation(request)),
+        getLowestSavedId: (session) => saved.slot.getLowestSavedId(session),
+      },
+    );
     this.transport = new Transport(
       {
         urls: [...urls],
@@ -160,7 +174,10 @@ export class CurlewClient {
       {
         acceptSubject: (subject) => this.acceptSubject(subject),
         onWelcome: (welcome) => this.handleWelcome(welcome),
-        onFrame: (frame, messageLength) => this.handleFrame(frame, messageLength),
+        onFrame: (frame, messageLength) => {
+          if (this.persistence) this.persistence.deliverFrame(() => this.handleFrame(frame, messageLength));
+          else this.handleFrame(frame, messageLength);
+        },
         onTransfer: (elapsedMs) => this.requests.extendTimeouts(elapsedMs),
         onLost: (reason) => this.handleLoss(reason),
         onMoved: () => this.resetConnection(),
@@ -172,9 +189,9 @@ export class CurlewClient {
           this.requests.unansweredCount > 0 || this.rooms.hasPins || this.probeCallbacks.size > 0,
       },
     );
-    if (options.persistence && savedState) {
-      this.persistence = this.createPersistence(options.persistence);
-      this.restoreState(savedState, options.persistence);
+    if (options.persistence && saved) {
+      this.persistence = this.createPersistence(saved.slot, options.persistence);
+      this.restoreState(saved.state, options.persistence);
     }
     this.acceptSubject(options.subject);
     if (typeof token !== "function") this.acceptSubject(token == null ? null : readSubject(token));
@@ -248,27 +265,26 @@ export class CurlewClient {
     await this.persistence.saveState();
   }
 
-  private createPersistence(options: PersistenceOptions): Persistence {
-    return new Persistence(options, {
+  private createPersistence(slot: OwnedSlot, options: PersistenceOptions): Persistence {
+    return new Persistence(slot, options, {
       captureState: () => ({
         subject: this.subject,
         cursor: this.streamCursor,
+        hasGap: this.hasSavedGap,
         ...this.memberships.captureState(),
-        mutations: this.requests.captureMutations(),
       }),
-      onSaved: (mutations, adoptedMutations) => {
-        this.requests.markSaved(mutations);
+      allocateRequestId: () => this.requests.allocateId(),
+      onSaved: (changes, adoptedMutations) => {
+        this.requests.markSaved(changes);
         this.restoreMutations(adoptedMutations, options);
         this.flushRequests();
       },
       onFailure: (error) => this.runListener(() => Promise.reject(error)),
-      onTakeover: (takeover) => {
-        const message = "another client of the same persistence key has taken over the call";
-        this.session = takeover.session;
-        this.requests.surrenderMutations(takeover, createSystemError("outcome_unknown", message, "unknown"));
+      onSlotLost: (requestIds, session, error) => {
+        this.session = session;
+        this.requests.surrenderMutations(requestIds, session, error);
       },
-      getSubject: () => (this.isSubjectConfirmed ? this.subject : undefined),
-      allocateId: (minimumId) => this.requests.allocateId(minimumId),
+      onRemoved: (error) => this.closeWith(error),
     });
   }
 
@@ -277,10 +293,10 @@ export class CurlewClient {
     this.subject = state.subject;
     this.streamCursor = state.cursor;
     this.needsReadBarrier = true;
-    this.restoreMutations(state.mutations, options);
     const subscriptions = this.memberships.restoreSubscriptions(options.subscriptions ?? [], state);
     for (const { rooms, listener, isResumed } of subscriptions) {
       if (isResumed) {
+        this.hasSavedGap = state.hasGap === true;
         this.rooms.addSubscriber({ rooms, listener, hasLeft: false });
         continue;
       }
@@ -290,27 +306,30 @@ export class CurlewClient {
     }
   }
 
-  private restoreMutations(mutations: SavedMutation[], options: PersistenceOptions): void {
-    const { store } = options;
+  private restoreMutations(mutations: MutationEntry[], options: PersistenceOptions): void {
     const onRestoredMutation = options.onRestoredMutation?.bind(options);
-    for (const mutation of mutations) {
-      const { timeoutMs, body } = mutation;
-      const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) => {
-        // Another client reports the mutations that it took over, and those that `close` fails.
-        if (this.currentState.status === "closed" || store.isTransferred(getLocalId(mutation))) return;
-        this.persistence?.recordSettlement();
-        this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
-      };
+    for (const [id, mutation] of mutations) {
+      const { timeoutMs } = mutation;
+      const body = { ...mutation.body };
+      const reportOutcome = (outcome: { result: unknown } | { error: CurlewError }) =>
+        this.persistence?.reportOutcome(id, () => {
+          // The mutation stays in the slot of a closed client, so the next one reports it.
+          if (this.currentState.status === "closed") return;
+          this.runListener(() => Promise.resolve({ ...body.call, ...outcome }).then(onRestoredMutation));
+        });
       const byteCount = measureEncodedBytes(this.codec, body.call);
       const resolve = (result: unknown) => reportOutcome({ result });
       const reject = (error: CurlewError) =>
         reportOutcome({ error: body.failure ? new CurlewError(body.failure) : error });
       this.requests.restoreMutation(
         { body, byteCount, timeoutMs, canRetry: true, resolve, reject },
+        id,
         mutation,
       );
     }
-    if (mutations.length > 0) this.reportSavedFailures();
+    if (mutations.length === 0) return;
+    this.reportSavedFailures();
+    if (this.epoch !== "") this.abandonMutationsOfOtherEpochs();
   }
 
   /** Ends the restored mutations that had failed, once they are known to be this user's. */
@@ -322,7 +341,7 @@ export class CurlewClient {
     }
   }
 
-  /** It is not `async`, so that the application's handlers are those of the promise that `recordSettlement` precedes. */
+  /** It is not `async`, so that the application's handlers are those of the promise that `reportOutcome` settles. */
   private submitCall(
     kind: "query" | "mutation",
     call: QueryCall | MutationCall | string,
@@ -345,28 +364,47 @@ export class CurlewClient {
     return new Promise((resolvePromise, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
       const canRetry = body.kind === "join" || options.retry !== false;
-      const settlePromise = <Value>(settle: (value: Value) => void, value: Value) => {
-        this.persistence?.recordSettlement();
-        settle(value);
-      };
-      const resolve = (result: unknown) => settlePromise(resolvePromise, result as Result);
-      const reject = (error: CurlewError) => {
-        if (body.kind !== "mutation" || !canRetry || !this.persistence)
-          return settlePromise(rejectPromise, error);
-        const isOfSavedSubject =
-          this.isSubjectConfirmed || this.subject === undefined || error.code !== "invalid_token";
-        this.persistence.reportFailure(
-          captureMutation(request, body),
-          isOfSavedSubject,
-          error,
-          (reportedError) => settlePromise(rejectPromise, reportedError),
-        );
-      };
-      const request = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
+      const resolve = (result: unknown) =>
+        this.reportOutcome(request, () => resolvePromise(result as Result));
+      const reject = (error: CurlewError) => this.reportFailure(request, error, rejectPromise);
+      const request: Request = this.requests.insertRequest({
+        body,
+        byteCount,
+        timeoutMs,
+        canRetry,
+        resolve,
+        reject,
+      });
       this.transport.checkForSuspension();
       this.transport.cancelIdleDelay();
       this.flushRequests();
     });
+  }
+
+  private reportOutcome(request: Request, settlePromise: () => void): void {
+    if (this.persistence === undefined) settlePromise();
+    else this.persistence.reportOutcome(isRetriedMutation(request) ? request.id : undefined, settlePromise);
+  }
+
+  /** A saved mutation is `not_executed` only once its slot says so, since the next client would otherwise send it. */
+  private async reportFailure(
+    request: Request,
+    cause: CurlewError,
+    reject: (error: CurlewError) => void,
+  ): Promise<void> {
+    let error = cause;
+    if (
+      this.persistence &&
+      isRetriedMutation(request) &&
+      cause.outcome === "not_executed" &&
+      cause.seq === undefined
+    ) {
+      const isOfSavedSubject =
+        this.isSubjectConfirmed || this.subject === undefined || cause.code !== "invalid_token";
+      const mutation = isOfSavedSubject ? captureMutation(request) : null;
+      error = await this.persistence.saveFailure(request.id, mutation, cause);
+    }
+    this.reportOutcome(request, () => reject(error));
   }
 
   private flushRequests(): void {
@@ -377,6 +415,7 @@ export class CurlewClient {
       clusterTimeMs: this.transport.estimateClusterTimeMs(),
       after: this.needsReadBarrier ? null : (this.newestPosition?.cursor ?? null),
       resumeId: this.resume?.id,
+      holdsMutations: this.persistence?.holdsMutations ?? false,
     });
     for (const frame of frames) {
       if ("join" in frame) this.rooms.pinRooms(frame.join.id, frame.join.rooms);
@@ -421,24 +460,28 @@ export class CurlewClient {
     this.node = name;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.branchSuffix = branch === undefined ? "" : `-${branch}`;
+    this.persistence?.handleWelcome();
     this.startResume(0);
     this.flushRequests();
   }
 
   /** Starts a new session, because the old one's outcomes may have been lost with its epoch. */
   private enterEpoch(epoch: string): void {
-    const message = "the cluster was restored or recovered after the call was sent, so it may have committed";
     const isFirstEpoch = this.epoch === "";
     const oldSession = this.session;
     this.epoch = epoch;
     this.newestPosition = undefined;
     if (!isFirstEpoch) this.session = createSessionId();
+    this.abandonMutationsOfOtherEpochs();
+    for (const { body } of this.requests.listRequests())
+      if (body.kind === "mutation" && body.session === oldSession) body.session = this.session;
+  }
+
+  private abandonMutationsOfOtherEpochs(): void {
+    const message = "the cluster was restored or recovered after the call was sent, so it may have committed";
     for (const request of this.requests.listRequests()) {
-      const { body } = request;
-      if (body.kind !== "mutation") continue;
-      if (body.firstSend && body.firstSend.epoch !== epoch)
+      if (request.body.kind === "mutation" && (request.body.firstSend?.epoch ?? this.epoch) !== this.epoch)
         this.requests.abandonRequest(request, createSystemError("call_expired", message, "unknown"));
-      else if (body.session === oldSession) body.session = this.session;
     }
   }
 
@@ -577,6 +620,9 @@ export class CurlewClient {
     if (id === this.resume?.id) {
       // The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
       this.rooms.unpinRooms(id, true);
+      if (this.hasSavedGap)
+        this.handleGap({ rooms: this.rooms.listAddresses(), reason: "state_changed_after_close", seq });
+      this.hasSavedGap = false;
       this.finishResume();
       return;
     }
@@ -643,7 +689,7 @@ export class CurlewClient {
       this.setState(this.currentState);
       this.evictRooms(this.rooms.listAddresses(), error);
     };
-    if (this.persistence) this.persistence.close(this.listenerDepth > 0, reportClosure);
+    if (this.persistence) this.persistence.close(reportClosure);
     else reportClosure();
   }
 
@@ -672,13 +718,12 @@ export class CurlewClient {
         host.console?.error("a Curlew listener failed:", unhandledError);
       }
     };
-    this.listenerDepth++;
     try {
       const result = listener();
       if (result instanceof Promise) result.catch(reportError);
     } catch (error) {
       reportError(error);
     }
-    this.listenerDepth--;
+    this.persistence?.handleListenerReturn();
   }
 }

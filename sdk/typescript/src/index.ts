@@ -7,8 +7,8 @@ export { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-li
 export type { PersistenceOptions, PersistentSubscription, RestoredMutation } from "./persistence.ts";
 export type { WebSocketConstructor } from "./platform.ts";
 export type { Gap, JoinOptions, Removal, RoomEvent, Subscription } from "./rooms.ts";
-export type { KeyValueStorage } from "./shared-key.ts";
 export { type MonitoredList, type Staleness, StalenessMonitor } from "./staleness.ts";
-export { ClientStore } from "./store.ts";
+export { type ClientStorage, ClientStore } from "./store.ts";
+export type { KeyValueStorage } from "./store-key-value.ts";
 export type { TokenProvider } from "./token.ts";
 export type { MutationCall, QueryCall, RoomAddress, RowChange } from "./typed.ts";

@@ -1,10 +1,25 @@
-// The entry that Node resolves to. It defaults to the `ws` package, since Node 20 has no WebSocket.
+// The entry that Node resolves to. It adds file locks, and defaults to the `ws` package, since Node 20 has no WebSocket.
 
 import { WebSocket } from "ws";
 import { type ClientOptions, CurlewClient as PortableClient } from "./client.ts";
 import { overrideOptions } from "./options.ts";
+import { type ClientStorage, isKeyValueStorage, ClientStore as PortableStore } from "./store.ts";
+import { runExclusivelyOnMachine } from "./store-file-locks.ts";
+import { FileStorage, FileStore } from "./store-files.ts";
+import { KeyValueStore } from "./store-key-value.ts";
+import type { SlotStore } from "./stored-value.ts";
 
 export * from "./index.ts";
+export { FileStorage };
+
+/** What earlier clients saved under one key, and where one new client saves. */
+export class ClientStore<AppState = unknown> extends PortableStore<AppState> {
+  protected static override createSlotStore(storage: ClientStorage, key: string): SlotStore {
+    if (storage instanceof FileStorage) return new FileStore(storage, key);
+    if (isKeyValueStorage(storage)) return new KeyValueStore(storage, key, runExclusivelyOnMachine);
+    return PortableStore.createSlotStore(storage, key);
+  }
+}
 
 /** A connection to a cluster that moves between nodes by itself. Close it to let the process exit. */
 export class CurlewClient extends PortableClient {

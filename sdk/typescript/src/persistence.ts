@@ -1,23 +1,15 @@
-// Saves the pending mutations and the stream's cursor whenever they change, one write at a time.
+// Decides when a client's state is captured and written, so that it reflects each event and outcome exactly once.
 
 import { type CurlewError, createSystemError } from "./errors.ts";
-import { drawBackoffMs, getMonotonicMs, Timer } from "./platform.ts";
+import { createSessionId, drawBackoffMs, getMonotonicMs, runInNextTask, Timer } from "./platform.ts";
 import type { JoinOptions } from "./rooms.ts";
-import { sleep } from "./shared-key.ts";
-import { type ClientStore, planAdoptions } from "./store.ts";
-import {
-  applyTakeover,
-  copyAppState,
-  getLocalId,
-  type SavedMutation,
-  type SavedState,
-  type StoredMutation,
-  type Takeover,
-} from "./stored-value.ts";
+import type { ClientStore } from "./store.ts";
+import type { MutationChanges, MutationEntry, OwnedSlot } from "./store-slot.ts";
+import { decodeValue, encodeValue, type SavedMutation, type SavedState } from "./stored-value.ts";
 import type { RoomAddresses } from "./typed.ts";
 
-/** How often a client looks for the mutations of clients of its key that have ended. */
-const POLL_INTERVAL_MS = 1_000;
+/** How often a client looks for slots whose clients have ended. */
+const SCAN_INTERVAL_MS = 1_000;
 /** A short heartbeat advances the cursor twice a second, which is not worth a write each time. */
 const HEARTBEAT_SAVE_INTERVAL_MS = 5_000;
 
@@ -40,60 +32,73 @@ export interface PersistenceOptions {
   subscriptions?: readonly PersistentSubscription[];
   /** Returns the application's state, which is saved in the same write as the cursor and the mutations. */
   captureState?(): unknown;
-  /** Gets the outcome of each mutation that this client took over from one that has ended. */
+  /** Gets the outcome of each mutation that this client adopted from one that has ended. */
   onRestoredMutation?(mutation: RestoredMutation): void;
 }
 
-type ClientState = Omit<SavedState, "appState">;
-
 interface PersistenceListener {
-  /** Must return a copy. */
-  captureState(): ClientState;
-  /** `adoptedMutations` are those that the write took over from clients that have ended. */
-  onSaved(mutations: SavedMutation[], adoptedMutations: SavedMutation[]): void;
+  captureState(): Omit<SavedState, "appState">;
+  allocateRequestId(): number;
+  /** `changes` are in the slot, and so are `adoptedMutations`, which the client must send. */
+  onSaved(changes: MutationChanges, adoptedMutations: MutationEntry[]): void;
   onFailure(error: unknown): void;
-  onTakeover(takeover: Takeover): void;
-  /** Returns the client's subject, or `undefined` until its own token or options have named it. */
-  getSubject(): string | null | undefined;
-  allocateId(minimumId: number): number;
+  /** The mutations of `requestIds` have left the slot, and another client may send them. */
+  onSlotLost(requestIds: Set<number>, newSession: string, error: CurlewError): void;
+  onRemoved(error: CurlewError): void;
 }
 
+/** An encoded `SavedState`, or what `captureState` threw. */
+type Capture = { text: string } | { text?: undefined; error: unknown };
+
 export class Persistence {
-  private readonly timer = new Timer();
-  private readonly pollTimer = new Timer();
-  /** The mutations of ended clients that the last poll found, and that the next write takes over. */
-  private orphans: StoredMutation[] = [];
-  /** The mutations that will never run, until the application has learned that. */
-  private readonly failedMutations = new Set<SavedMutation>();
-  private reportedTakeover: Takeover | undefined;
-  private isWriting = false;
-  private nextHeartbeatSaveMs = 0;
-  private hasChanges = false;
+  /** The changes that no successful write has had. */
+  private readonly changes: MutationChanges = new Map();
+  private isWriteDue = false;
+  private isScanDue = true;
+  /** Whether a scan or a write is scheduled or running. */
+  private isBusy = false;
   private failureCount = 0;
-  /** They wait for the next write to begin and end. */
-  private waiters: { resolve(): void; reject(error: unknown): void }[] = [];
-  /** It rejects if `captureState` threw. */
-  private finalState: Promise<SavedState> | undefined;
+  private readonly retryTimer = new Timer();
+  private readonly scanTimer = new Timer();
+  private nextHeartbeatSaveMs = 0;
+  /** Each waits for a write that begins after it was added. */
+  private readonly waiters: { resolve(): void; reject(error: unknown): void }[] = [];
+  /** The phase is `running` once the slots that were unlocked at the first `welcome` are adopted. */
+  private phase: "connecting" | "adopting" | "running" = "connecting";
+  /** Until then no saved mutation of this client is sent, so adopted ones get request ids below all of its own. */
+  private lastEarlyRequestId = -(2 ** 31);
+  /** The first was run in the current task. Each of the others gets a task of its own. */
+  private outcomeReports: (() => void)[] = [];
+  private isDelivering = false;
+  /** The state at a `close` in a listener, until that listener returns. */
+  private captureAtClose: Capture | undefined;
+  /** Once it is set, `changes` gets no further entry. */
+  private finalCapture: Capture | undefined;
   private finalWrite: Promise<void> | undefined;
-  /** The application's state at the call of `close`, unless the client's state has changed since. */
-  private appStateAtClose: { value: unknown } | undefined;
-  /** The promises of requests that were settled in this task, and whether the handlers of the last have yet to start. */
-  private settledCount = 0;
-  private hasUnhandledOutcome = false;
-  private readonly settlementTimer = new Timer();
 
   constructor(
+    private readonly slot: OwnedSlot,
     private readonly options: PersistenceOptions,
     private readonly listener: PersistenceListener,
   ) {
-    options.store.reserveIds((minimumId) => listener.allocateId(minimumId));
-    this.pollTimer.start(0, () => this.pollStore());
+    this.scheduleStep();
   }
 
-  /** The write starts in a later task, by which time listeners and promise handlers have seen the change. */
+  /** Whether even a mutation that is not saved must wait, because those of an earlier client may precede it. */
+  get holdsMutations(): boolean {
+    return this.phase !== "running" && this.slot.expectsMutations;
+  }
+
+  handleWelcome(): void {
+    if (this.phase !== "connecting") return;
+    this.phase = "adopting";
+    this.scheduleScan();
+  }
+
   scheduleSave(): void {
-    this.appStateAtClose = undefined;
-    if (this.finalWrite === undefined) this.scheduleWrite();
+    if (this.finalWrite !== undefined) return;
+    this.isWriteDue = true;
+    this.scheduleStep();
   }
 
   scheduleCursorSave(isHeartbeat: boolean): void {
@@ -102,16 +107,10 @@ export class Persistence {
     this.scheduleSave();
   }
 
-  /** Must directly precede the settlement of a request's promise. */
-  recordSettlement(): void {
-    this.settledCount++;
-    this.settlementTimer.start(0, () => {
-      this.settledCount = 0;
-    });
-    this.hasUnhandledOutcome = true;
-    Promise.resolve().then(() => {
-      this.hasUnhandledOutcome = false;
-    });
+  /** `null` deletes the mutation of `requestId`. */
+  saveMutation(requestId: number, mutation: SavedMutation | null): void {
+    if (this.finalCapture === undefined) this.changes.set(requestId, mutation);
+    this.scheduleSave();
   }
 
   /** Resolves once the present state is in the storage. */
@@ -119,138 +118,161 @@ export class Persistence {
     return this.finalWrite ?? this.waitForWrite();
   }
 
-  /**
-   * Saves the state for the next client, and nothing after it. The application's state is captured at once, unless a
-   * running listener or the handler of another promise has yet to change it. Then it is captured in the next task.
-   * `reportClosure` is called after that, so that the application's reaction to the closure is not part of it.
-   */
-  close(isInListener: boolean, reportClosure: () => void): void {
-    this.pollTimer.cancel();
-    this.timer.cancel();
-    if (!isInListener && !this.hasUnhandledOutcome && this.settledCount <= 1) {
-      try {
-        this.appStateAtClose = this.captureAppState();
-      } catch {
-        // The final write captures it again, and reports the error.
-      }
-    }
-    this.finalWrite = sleep(0).then(() => {
-      this.finalState = new Promise((resolve) => resolve(this.captureState()));
-      // The write reports it.
-      this.finalState.catch(() => {});
-      reportClosure();
-      const finalWrite = this.waitForWrite();
-      if (!this.isWriting) this.writeState();
-      return finalWrite;
-    });
-    this.options.store.releaseState(this.finalWrite, this.listener.allocateId(0));
-  }
-
-  /**
-   * Reports that `mutation` will never run only once that is saved. It leaves the storage in the next write, which
-   * has the application's reaction. A mutation of another subject than the saved state's leaves it at once.
-   */
-  async reportFailure(
-    mutation: SavedMutation,
-    isOfSavedSubject: boolean,
-    error: CurlewError,
-    reject: (error: CurlewError) => void,
-  ): Promise<void> {
-    const { source, code, message, outcome, data, seq } = error;
-    if (outcome !== "not_executed" || seq !== undefined) return reject(error);
+  /** As `saveMutation`, for one that has failed as `not_executed`. Returns `error` if that is saved, and else `unknown`. */
+  async saveFailure(id: number, mutation: SavedMutation | null, error: CurlewError): Promise<CurlewError> {
+    const { source, code, message, outcome, data } = error;
     const failure = { source, code, message, outcome, data };
-    const failedMutation = { ...mutation, body: { ...mutation.body, failure } };
-    if (isOfSavedSubject) this.failedMutations.add(failedMutation);
-    const isSaved =
-      this.finalState === undefined &&
-      (await this.waitForWrite().then(
-        () => !this.options.store.mayBeTaken(getLocalId(mutation)),
-        () => false,
-      ));
-    this.failedMutations.delete(failedMutation);
-    this.scheduleSave();
+    this.saveMutation(id, mutation && { ...mutation, body: { ...mutation.body, failure } });
+    const [save] = await Promise.allSettled(this.finalCapture ? [] : [this.saveState()]);
+    if (save?.status === "fulfilled") return error;
     const unknownMessage = `the call is saved, and may run after a restart (${code}: ${message})`;
-    reject(isSaved ? error : createSystemError("outcome_unknown", unknownMessage, "unknown"));
+    return createSystemError("outcome_unknown", unknownMessage, "unknown");
   }
 
-  private scheduleWrite(): void {
-    this.hasChanges = true;
-    if (!this.isWriting && !this.timer.isRunning) this.timer.start(0, () => this.writeState());
+  /**
+   * Calls `settlePromise` in a task that settles no other, so that at a `close` the handlers of all earlier outcomes
+   * have run. The mutation of `requestId` stays in the slot until its own handlers start.
+   */
+  reportOutcome(requestId: number | undefined, settlePromise: () => void): void {
+    if (this.finalCapture !== undefined) return void settlePromise();
+    const reportCount = this.outcomeReports.push(() => {
+      if (requestId !== undefined) Promise.resolve().then(() => this.saveMutation(requestId, null));
+      settlePromise();
+    });
+    if (reportCount === 1) this.runOutcomeReport();
+  }
+
+  /** Calls `handleFrame`. If a listener closes the client, the state is captured after the rest of its record. */
+  deliverFrame(handleFrame: () => void): void {
+    this.isDelivering = true;
+    try {
+      handleFrame();
+    } finally {
+      this.isDelivering = false;
+      if (this.finalWrite !== undefined) this.finalCapture ??= this.captureState();
+    }
+  }
+
+  /**
+   * A listener that changes the state after its `close` has either cleared it or applied its event. The state from
+   * before that change is saved, which is complete only in the first case, so the next client gives a gap notice.
+   */
+  handleListenerReturn(): void {
+    const text = this.captureAtClose?.text;
+    this.captureAtClose = undefined;
+    if (text !== undefined && text !== this.captureState().text)
+      this.finalCapture ??= { text: encodeValue({ ...decodeValue<SavedState>(text), hasGap: true }) };
+  }
+
+  /** Saves the state for the next client. `reportClosure` is called in the next task, and its effects are not saved. */
+  close(reportClosure: () => void): void {
+    this.scanTimer.cancel();
+    const finalWrite = new Promise<void>(runInNextTask).then(() => {
+      for (const report of this.outcomeReports.splice(1)) report();
+      reportClosure();
+      if (this.retryTimer.isRunning) this.isBusy = false;
+      this.retryTimer.cancel();
+      return this.waitForWrite();
+    });
+    this.finalWrite = this.slot.closeAfter(finalWrite);
+    if (this.isDelivering) this.captureAtClose = this.captureState();
+    else this.finalCapture = this.captureState();
+  }
+
+  private runOutcomeReport(): void {
+    this.outcomeReports[0]?.();
+    runInNextTask(() => {
+      this.outcomeReports.shift();
+      if (this.outcomeReports.length > 0) this.runOutcomeReport();
+    });
+  }
+
+  private captureState(): Capture {
+    try {
+      return {
+        text: encodeValue({ appState: this.options.captureState?.(), ...this.listener.captureState() }),
+      };
+    } catch (error) {
+      return { error };
+    }
   }
 
   private waitForWrite(): Promise<void> {
-    this.scheduleWrite();
+    this.isWriteDue = true;
+    this.scheduleStep();
     return new Promise((resolve, reject) => this.waiters.push({ resolve, reject }));
   }
 
-  private reportTakeover(): void {
-    const { takeover } = this.options.store;
-    if (takeover === undefined || takeover === this.reportedTakeover) return;
-    this.reportedTakeover = takeover;
-    this.listener.onTakeover(takeover);
-    // A final state that was captured during the write has copies of the mutations.
-    this.finalState?.then(({ mutations }) => applyTakeover(mutations, takeover)).catch(() => {});
+  private scheduleScan(): void {
+    this.isScanDue = true;
+    this.scheduleStep();
   }
 
-  private async pollStore(): Promise<void> {
-    const { store } = this.options;
+  /** A step starts in a task of its own, so between two records, and after the handlers of every reported outcome. */
+  private scheduleStep(): void {
+    if (this.isBusy) return;
+    this.isBusy = true;
+    if (this.failureCount === 0 || this.finalWrite !== undefined) runInNextTask(() => this.runStep());
+    else this.retryTimer.start(drawBackoffMs(this.failureCount), () => this.runStep());
+  }
+
+  private async runStep(): Promise<void> {
+    const isOpen = () => this.finalWrite === undefined;
+    const waiterCount = this.waiters.length;
     try {
-      const isOutdated = !this.isWriting && (await store.isOutdated());
-      const subject = this.listener.getSubject();
-      if (subject !== undefined) this.orphans = await store.listOrphans(subject);
-      if (this.finalWrite === undefined && (isOutdated || this.orphans.length > 0)) this.scheduleSave();
-    } catch (error) {
-      this.listener.onFailure(error);
-    }
-    if (this.finalWrite === undefined) this.pollTimer.start(POLL_INTERVAL_MS, () => this.pollStore());
-  }
-
-  private captureAppState(): { value: unknown } {
-    return { value: copyAppState(this.options.captureState?.()) };
-  }
-
-  private captureState(): SavedState {
-    const appState = (this.appStateAtClose ?? this.captureAppState()).value;
-    const state = this.listener.captureState();
-    const mutations = [...state.mutations, ...this.failedMutations].map((mutation) => ({
-      ...mutation,
-      body: { ...mutation.body },
-    }));
-    return { ...state, mutations, appState };
-  }
-
-  private async writeState(): Promise<void> {
-    const { waiters, finalState } = this;
-    const { store } = this.options;
-    const orphans = this.finalWrite ? [] : this.orphans;
-    this.timer.cancel();
-    this.waiters = [];
-    this.orphans = [];
-    this.hasChanges = false;
-    // A write starts in a task of its own, which may precede that of `settlementTimer`.
-    this.settledCount = 0;
-    this.isWriting = true;
-    try {
-      const state = finalState ? await finalState : this.captureState();
-      // The ids are allocated with the capture, so that no unsaved mutation has a lower one.
-      const adoptions = planAdoptions(orphans, (minimumId) => this.listener.allocateId(minimumId));
-      const adoptedMutations = await store
-        .writeState(state, finalState !== undefined, adoptions)
-        .finally(() => this.reportTakeover());
-      this.failureCount = 0;
-      for (const waiter of waiters) waiter.resolve();
-      const keptMutations = state.mutations.filter((mutation) => !store.isTaken(getLocalId(mutation)));
-      // A final state that was captured meanwhile lacks them, and they must not be lost with its write.
-      if (this.finalState) (await this.finalState).mutations.push(...adoptedMutations);
-      else this.listener.onSaved(keptMutations, adoptedMutations);
+      if (isOpen() && this.isScanDue) await this.scanSlots();
+      else if (isOpen() || waiterCount > 0) await this.writeSlot(waiterCount);
     } catch (error) {
       this.failureCount++;
-      this.hasChanges ||= this.finalWrite === undefined;
-      for (const waiter of waiters) waiter.reject(error);
+      this.isScanDue = this.isWriteDue = true;
+      for (const waiter of this.waiters.splice(0, waiterCount)) waiter.reject(error);
       this.listener.onFailure(error);
     }
-    this.isWriting = false;
-    const delayMs = this.failureCount === 0 ? 0 : drawBackoffMs(this.failureCount);
-    if (this.hasChanges) this.timer.start(delayMs, () => this.writeState());
+    if (this.phase === "adopting" && !this.isScanDue && !this.slot.isAdopting) {
+      this.phase = "running";
+      this.listener.onSaved(new Map(), []);
+    }
+    this.isBusy = false;
+    if (isOpen() ? this.isScanDue || this.isWriteDue : this.waiters.length > 0) this.scheduleStep();
+  }
+
+  private async scanSlots(): Promise<void> {
+    this.isScanDue = false;
+    this.scanTimer.cancel();
+    const allocateRequestId = () =>
+      this.phase === "running" ? this.listener.allocateRequestId() : ++this.lastEarlyRequestId;
+    if (await this.slot.scanSlots(this.listener.captureState().subject, allocateRequestId))
+      this.isWriteDue = true;
+    if (this.finalWrite === undefined) this.scanTimer.start(SCAN_INTERVAL_MS, () => this.scheduleScan());
+  }
+
+  private async writeSlot(waiterCount: number): Promise<void> {
+    const capture = this.finalCapture ?? this.captureState();
+    if (capture.text === undefined) throw capture.error;
+    const changes = new Map(this.changes);
+    this.isWriteDue = false;
+    const result = await this.slot.writeSlot(capture.text, changes, capture === this.finalCapture);
+    this.failureCount = 0;
+    if (result.status === "saved") {
+      for (const [id, mutation] of changes) if (this.changes.get(id) === mutation) this.changes.delete(id);
+      for (const waiter of this.waiters.splice(0, waiterCount)) waiter.resolve();
+      if (this.finalWrite === undefined) this.listener.onSaved(changes, result.adoptedMutations);
+      return;
+    }
+    this.isScanDue = this.isWriteDue = true;
+    if (result.status === "removed") {
+      const error = createSystemError("unavailable", "ClientStore.remove has deleted the client's state");
+      for (const waiter of this.waiters.splice(0)) waiter.reject(error);
+      this.listener.onRemoved(error);
+    } else if (result.lostIds.size > 0) {
+      const message = "the client's saved mutations were deleted, or adopted by another client";
+      const error = createSystemError("outcome_unknown", message, "unknown");
+      // In the old session, the cluster would refuse the lost mutations after any later one.
+      const session = createSessionId();
+      for (const id of result.lostIds) this.changes.delete(id);
+      for (const mutation of this.changes.values()) if (mutation) mutation.body.session = session;
+      for (const waiter of this.waiters.splice(0)) waiter.reject(error);
+      this.listener.onSlotLost(result.lostIds, session, error);
+    }
   }
 }

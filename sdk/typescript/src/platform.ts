@@ -1,6 +1,6 @@
 // Everything that the client takes from its host. Only the timers must exist as globals.
 
-import type { DatabaseFactory } from "./durable-copy.ts";
+import type { DatabaseFactory } from "./store-indexeddb.ts";
 
 /** The part of the WebSocket API that browsers, React Native and `ws` share. */
 export interface WebSocketLike {
@@ -20,8 +20,16 @@ export type WebSocketConstructor = new (url: string) => { close(): void };
 
 /** The part of the Web Locks API that is used. */
 export interface LockManager {
-  request(name: string, options: { mode: string }, callback: () => Promise<void>): Promise<void>;
-  query(): Promise<{ held?: { name?: string }[] }>;
+  request<Result>(
+    name: string,
+    options: { ifAvailable?: boolean },
+    callback: (lock: unknown) => Promise<Result>,
+  ): Promise<Result>;
+}
+
+interface MessagePort {
+  onmessage: (() => void) | null;
+  postMessage(message: null): void;
 }
 
 interface Host {
@@ -33,11 +41,13 @@ interface Host {
     addEventListener?(type: string, listener: () => void): void;
     removeEventListener?(type: string, listener: () => void): void;
   };
-  addEventListener?(type: string, listener: (event: { type: string }) => void): void;
-  removeEventListener?(type: string, listener: (event: { type: string }) => void): void;
-  localStorage?: { getItem(key: string): unknown };
-  sessionStorage?: { getItem(key: string): string | null; setItem(key: string, value: string): void };
+  addEventListener?(type: string, listener: (event: { persisted?: boolean }) => void): void;
+  removeEventListener?(type: string, listener: (event: { persisted?: boolean }) => void): void;
+  setImmediate?(callback: () => void): unknown;
+  MessageChannel?: new () => Record<"port1" | "port2", MessagePort>;
+  localStorage?: { getItem(key: string): string | null; setItem(key: string, value: string): void };
   indexedDB?: DatabaseFactory;
+  IDBKeyRange?: { bound(lower: unknown, upper: unknown): unknown };
   isSecureContext?: boolean;
   navigator?: { locks?: LockManager };
   performance?: { now(): number };
@@ -62,6 +72,22 @@ export function createSessionId(): string {
   words[0] = Date.now();
   host.crypto?.getRandomValues?.(words);
   return Array.from(words, (word) => word.toString(16).padStart(8, "0")).join("");
+}
+
+const taskCallbacks: (() => void)[] = [];
+let taskChannel: Record<"port1" | "port2", MessagePort> | undefined;
+
+/** Unlike a timer, it adds no delay, which is a second or more in a hidden page. */
+export function runInNextTask(callback: () => void): void {
+  // React Native has no `MessageChannel`, and its `setImmediate` does not wait for the microtasks.
+  if (host.MessageChannel === undefined) host.setTimeout(callback, 0);
+  else if (host.setImmediate) host.setImmediate(callback);
+  else {
+    taskChannel ??= new host.MessageChannel();
+    taskChannel.port1.onmessage ??= () => taskCallbacks.shift()?.();
+    taskCallbacks.push(callback);
+    taskChannel.port2.postMessage(null);
+  }
 }
 
 /** A timer with at most one pending callback. */

@@ -14,7 +14,8 @@ import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
 import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
 import { SortedIds } from "./sorted-ids.ts";
-import { getLocalId, type SavedMutation, setLocalId, type Takeover } from "./stored-value.ts";
+import type { MutationChanges } from "./store-slot.ts";
+import type { SavedMutation } from "./stored-value.ts";
 
 /** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
 const FRAME_OVERHEAD_BYTES = 256;
@@ -69,7 +70,7 @@ export function mayHaveRun({ body, unrefusedAttemptCount }: Request): boolean {
 }
 
 /** Returns whether it is a mutation that is saved, and that the next one names as its `previous`. */
-function isRetriedMutation({ body, canRetry }: Submission): boolean {
+export function isRetriedMutation({ body, canRetry }: Submission): boolean {
   return body.kind === "mutation" && canRetry;
 }
 
@@ -83,8 +84,19 @@ function getProcedure({ body }: Submission): string {
   return body.call?.name ?? "";
 }
 
-export function captureMutation({ id, frameId, timeoutMs }: Request, body: MutationBody): SavedMutation {
-  return setLocalId({ id: frameId, timeoutMs: Math.min(timeoutMs, MAX_TIMER_DELAY_MS), body }, id);
+/** Returns a copy of `request`, which must be a mutation. */
+export function captureMutation({ frameId, timeoutMs, body }: Request): SavedMutation {
+  return {
+    id: frameId,
+    timeoutMs: Math.min(timeoutMs, MAX_TIMER_DELAY_MS),
+    body: { ...(body as MutationBody) },
+  };
+}
+
+/** Where a client with `persistence` keeps its mutations. */
+export interface MutationStorage {
+  saveMutation(request: Request): void;
+  getLowestSavedId(session: string): number | undefined;
 }
 
 /** What a frame takes from the connection and the session at the moment of its send. */
@@ -96,6 +108,8 @@ export interface SendContext {
   after: string | null;
   /** The id of the resume in progress. Joins wait for it, because it needs a connection that is in no room. */
   resumeId: number | undefined;
+  /** Whether mutations wait for the adoption of those of earlier clients. */
+  holdsMutations: boolean;
 }
 
 export interface QueueLimits {
@@ -127,23 +141,19 @@ export class Requests {
   /** The total time for which large messages were moving. It does not count towards any timeout. */
   private transferMs = 0;
 
-  /** For each session, the id from which outcomes must be kept, because a restarted client would ask for them. */
-  private readonly lowestSavedIds = new Map<string, number>();
-
-  /** `onReady` is called when a timer makes a request ready. `scheduleSave` is given if mutations are saved. */
+  /** `onReady` is called when a timer makes a request ready. */
   constructor(
     private readonly limits: QueueLimits,
     private readonly onReady: () => void,
-    private readonly scheduleSave?: () => void,
+    private readonly storage?: MutationStorage,
   ) {}
 
   get pendingCount(): number {
     return this.pending.size;
   }
 
-  allocateId(minimumId = 0): number {
-    this.lastId = Math.max(this.lastId + 1, minimumId);
-    return this.lastId;
+  allocateId(): number {
+    return ++this.lastId;
   }
 
   /** Counts the answer to a frame, and returns its request if that is still pending. */
@@ -186,7 +196,9 @@ export class Requests {
     this.checkBackoff(submission);
     if (submission.body.kind === "mutation" && submission.canRetry)
       this.releaseHeldMutations(getProcedure(submission));
-    return this.addRequest(submission, this.allocateId(), 0);
+    const request = this.addRequest(submission, this.allocateId(), 0);
+    if (isRetriedMutation(request)) this.storage?.saveMutation(request);
+    return request;
   }
 
   /** Lets the mutations that an overload holds go ahead of a new one of `procedure`, whose credit the gateway lends them. */
@@ -216,42 +228,23 @@ export class Requests {
   }
 
   /** Adds a saved mutation. The saved state may be old, so the mutation may have run unless it has failed. */
-  restoreMutation(submission: Submission, mutation: SavedMutation): void {
-    const id = getLocalId(mutation);
-    this.lastId = Math.max(this.lastId, id);
-    this.keepOutcome(mutation);
-    const request = this.addRequest(submission, id, mutation.body.failure ? 0 : 1);
-    request.frameId = mutation.id;
-    // The next write finds out whether another client has taken it over meanwhile.
-    request.isUnsaved = true;
+  restoreMutation(submission: Submission, id: number, mutation: SavedMutation): void {
+    this.lastId = Math.max(this.lastId, mutation.id);
+    this.addRequest(submission, id, mutation.body.failure ? 0 : 1).frameId = mutation.id;
   }
 
-  /** Returns the pending mutations that are saved. */
-  captureMutations(): SavedMutation[] {
-    return this.listRequests().flatMap((request) =>
-      request.body.kind === "mutation" && request.canRetry ? captureMutation(request, request.body) : [],
-    );
-  }
-
-  markSaved(mutations: SavedMutation[]): void {
-    this.lowestSavedIds.clear();
-    for (const mutation of mutations) {
-      this.keepOutcome(mutation);
-      const request = this.pending.get(getLocalId(mutation));
-      if (request && mutation.body.firstSend) request.isUnsaved = false;
+  markSaved(changes: MutationChanges): void {
+    for (const [id, mutation] of changes) {
+      const request = this.pending.get(id);
+      if (request && mutation?.body.firstSend) request.isUnsaved = false;
     }
   }
 
-  private keepOutcome({ id, body: { session } }: SavedMutation): void {
-    this.lowestSavedIds.set(session, Math.min(id, this.lowestSavedIds.get(session) ?? id));
-  }
-
-  /** Ends the mutations that another client has taken over, and moves the unsent rest to a new session. */
-  surrenderMutations({ lastTakenId, lastSendableId, session }: Takeover, error: CurlewError): void {
+  /** Fails the mutations of `ids`, which another client may send, and moves the unsent rest to `session`. */
+  surrenderMutations(ids: Set<number>, session: string, error: CurlewError): void {
     for (const request of this.listRequests()) {
-      if (request.body.kind !== "mutation") continue;
-      if (request.id <= lastTakenId) this.abandonRequest(request, error);
-      else if (request.id > lastSendableId) request.body.session = session;
+      if (ids.has(request.id)) this.abandonRequest(request, error);
+      else if (request.body.kind === "mutation" && !mayHaveRun(request)) request.body.session = session;
     }
   }
 
@@ -271,7 +264,6 @@ export class Requests {
     this.pending.set(request.id, request);
     this.pendingBytes += byteCount;
     this.indexMutation(request, true);
-    if (isRetriedMutation(request)) this.scheduleSave?.();
     this.setReady(request, true);
     return request;
   }
@@ -296,7 +288,6 @@ export class Requests {
     this.pending.delete(request.id);
     this.pendingBytes -= request.byteCount;
     this.indexMutation(request, false);
-    if (isRetriedMutation(request)) this.scheduleSave?.();
   }
 
   /** Removes the query or mutation that has run, and whose reply has `messageLength`. */
@@ -360,7 +351,7 @@ export class Requests {
   takeFrames(context: SendContext): ClientFrame[] {
     const frames: ClientFrame[] = [];
     const { readyIds } = this;
-    let mutationId = readyIds.mutation.first;
+    let mutationId = context.holdsMutations ? undefined : readyIds.mutation.first;
     let unsavedCount = 0;
     while (this.unansweredCount + unsavedCount < WINDOW_SIZE) {
       const joinId = context.resumeId === undefined ? readyIds.join.first : undefined;
@@ -387,7 +378,11 @@ export class Requests {
         const previousId = this.pending.get(this.orderedIds.findBefore(id) ?? 0)?.frameId ?? 0;
         // Two clients that have each saved a part of one session may be taken over in either order.
         const previous = previousId < frameId ? previousId : 0;
-        const lowest = Math.min(frameId, oldest.frameId, this.lowestSavedIds.get(body.session) ?? Infinity);
+        const lowest = Math.min(
+          frameId,
+          oldest.frameId,
+          this.storage?.getLowestSavedId(body.session) ?? Infinity,
+        );
         frame = {
           mutate: { id: frameId, ...body.call, ...firstSend, session: body.session, previous, lowest },
         };
@@ -419,7 +414,8 @@ export class Requests {
 
   /** Returns a mutation that awaits no earlier one, if none is awaited. Its reply finds no request. */
   private takeAcknowledgement({ session, epoch, clusterTimeMs }: SendContext): ClientFrame[] {
-    if (this.lowestSavedIds.size > 0 || this.unansweredCount >= WINDOW_SIZE) return [];
+    if (this.storage?.getLowestSavedId(session) !== undefined || this.unansweredCount >= WINDOW_SIZE)
+      return [];
     if (this.mutationIds.first !== undefined) return [];
     this.acknowledgement.clear();
     const id = this.allocateId();
@@ -431,8 +427,8 @@ export class Requests {
   private prepareFirstSend(request: Request, body: MutationBody, { epoch, clusterTimeMs }: SendContext) {
     if (body.firstSend === undefined) {
       body.firstSend = { epoch, firstSentMs: clusterTimeMs };
-      request.isUnsaved = request.canRetry && this.scheduleSave !== undefined;
-      if (request.isUnsaved) this.scheduleSave?.();
+      request.isUnsaved = request.canRetry && this.storage !== undefined;
+      if (request.isUnsaved) this.storage?.saveMutation(request);
     }
     return body.firstSend;
   }

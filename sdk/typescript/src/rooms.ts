@@ -21,7 +21,7 @@ export type RoomEvent<Events = AnyEvents> = {
 /** Events of `rooms` up to record `seq` may be missing. Reload what they describe. */
 export interface Gap {
   rooms: string[];
-  /** `history_expired`, `epoch_changed` or `unknown_cursor`. */
+  /** `history_expired`, `epoch_changed`, `unknown_cursor`, or with `persistence` also `state_changed_after_close`. */
   reason: string;
   seq: number;
 }

@@ -1,90 +1,89 @@
-// The format in which the clients of one key save their state.
+// What a client saves, and the interface of the stores that hold it. docs/persistence.md has the rules.
 
 import type { MutationBody } from "./requests.ts";
-import type { ValueFormat } from "./shared-key.ts";
+import type { ReleaseLock } from "./store-locks.ts";
 import { getTypeTag } from "./values.ts";
 
-const FIRST_FORMAT_VERSION = 1;
-/** Marks a value with a `localId` or a `failure`, which a page that knows only version 1 would misread. */
-const FORMAT_VERSION = 2;
+/** Versions 1 and 2 had one value for all clients of a key. `store-import.ts` reads them. */
+export const FORMAT_VERSION = 3;
 
 export interface SavedMutation {
   /** The id in its session, and in its frames. */
   id: number;
-  /** Its id among the requests of its owner, if that differs. Every client counts from 1. */
-  localId?: number | undefined;
   timeoutMs: number;
   body: MutationBody;
 }
 
-export function getLocalId({ id, localId }: SavedMutation): number {
-  return localId ?? id;
-}
+/** It is `null` for an anonymous client, and `undefined` until a token has named it. */
+export type Subject = string | null | undefined;
 
-export function setLocalId<Mutation extends SavedMutation>(mutation: Mutation, localId: number): Mutation {
-  return { ...mutation, localId: localId === mutation.id ? undefined : localId };
-}
-
-/** What one client saves and restores. */
+/** What a client saves beside its mutations. */
 export interface SavedState {
-  /** Absent until a token has named it. */
-  subject?: string | null | undefined;
+  subject?: Subject;
   cursor?: string | undefined;
   /** The rooms whose events up to `cursor` were delivered, once for each subscription. */
   rooms: string[];
   /** Names the subscription of each of `rooms`. A value that an older library wrote has none. */
-  memberships?: string[];
-  /** In order of local id. */
-  mutations: SavedMutation[];
+  memberships?: string[] | undefined;
+  /** Whether `appState` may lack a part of the record at `cursor`, so that a resume needs a gap notice. */
+  hasGap?: boolean | undefined;
   appState?: unknown;
 }
 
-export type StoredMutation = SavedMutation & {
-  /** The one client that may send it. A value that an older library wrote has none. */
-  owner?: string;
-  /** The subject of `owner`, if it knew it. */
-  subject?: string | null | undefined;
-  /** Whether `owner` has closed. */
-  isReleased?: boolean;
-};
-
-/** The mutations are those of every client. The rest of the state is that of the client that saved last. */
-export interface StoredValue extends Omit<SavedState, "mutations"> {
-  revision?: number;
-  /** In the order of their first writes. */
-  mutations: StoredMutation[];
-  /** Each tells `owner`, in case it still runs, that its mutations up to the local id `lastId` are another client's. */
-  takeovers?: { owner: string | undefined; lastId: number }[];
-  /** The number of older records that have been removed from `takeovers`. */
-  evictedTakeoverCount?: number;
+export interface SlotRevision {
+  id: string;
+  /** The number of writes to the slot. A slot that does not exist has revision 0. */
+  revision: number;
 }
 
-export function countTakeovers({ takeovers = [], evictedTakeoverCount = 0 }: StoredValue): number {
-  return evictedTakeoverCount + takeovers.length;
+export interface SlotHeader extends SlotRevision {
+  /** The device's time of the last write. A new client starts from the `state` of the latest slot. */
+  savedMs: number;
+  /** The device's time since which the slot has had mutations. Slots are adopted in this order. */
+  queuedMs: number;
+  isClosed: boolean;
+  /** An encoded `SavedState`. */
+  state: string;
 }
 
-/** Returns an empty value with the newest takeovers of `values`, which a running owner may not have read yet. */
-export function createClearedValue(values: StoredValue[]): StoredValue {
-  const [newest] = [...values].sort((left, right) => countTakeovers(right) - countTakeovers(left));
-  const { takeovers = [], evictedTakeoverCount = 0 } = newest ?? {};
-  return { rooms: [], mutations: [], takeovers, evictedTakeoverCount };
+/** Everything that one client has saved. */
+export interface Slot extends SlotHeader {
+  /** Each `SavedMutation`, encoded, in ascending order of the id of its request in that client. */
+  mutations: [requestId: number, text: string][];
 }
 
-/** What a running client must do once another has taken over its mutations. */
-export interface Takeover {
-  /** The mutations up to this id belong to the other client. */
-  lastTakenId: number;
-  /** The mutations past this id were never sent. */
-  lastSendableId: number;
-  /** Their new session. In the old one, the cluster would refuse the taken mutations after any later one. */
-  session: string;
+export interface SlotWrite {
+  header: SlotHeader;
+  /** A `text` of `null` deletes the mutation. */
+  changes: [requestId: number, text: string | null][];
+  /** The slots to delete, whose mutations are among `changes`. */
+  adoptedSlots: SlotRevision[];
 }
 
-/** Moves those of `mutations` that were never sent to the new session of `takeover`. */
-export function applyTakeover(mutations: SavedMutation[], { lastSendableId, session }: Takeover): void {
-  for (const mutation of mutations)
-    if (getLocalId(mutation) > lastSendableId) mutation.body.session = session;
+/** The slots of one key. */
+export interface SlotStore {
+  /** Whether `lockSlot` excludes every client of the store, and not only those of this process. */
+  readonly hasSharedLocks: boolean;
+  /** Resolves with `undefined` if another client holds the lock. */
+  lockSlot(id: string, isNew: boolean): Promise<ReleaseLock | undefined>;
+  listSlotIds(): Promise<string[]>;
+  /** Returns those of `ids` that exist. Without `ids`, it returns all slots, imported ones included. */
+  readSlots(ids?: string[]): Promise<Slot[]>;
+  /**
+   * Applies `write` atomically and durably, or returns `false` if `listExpectedRevisions` does not hold. The caller
+   * holds the locks of those slots. A write that rejects may have taken effect.
+   */
+  commitWrite(write: SlotWrite): Promise<boolean>;
+  /** Replaces all slots, also locked and unreadable ones, with the empty slot `header`. */
+  replaceSlots(header: SlotHeader): Promise<void>;
 }
+
+export function listExpectedRevisions({ header, adoptedSlots }: SlotWrite): SlotRevision[] {
+  return [{ id: header.id, revision: header.revision - 1 }, ...adoptedSlots];
+}
+
+/** `ClientStore.remove` leaves an empty slot with this prefix, from which running clients learn of it. */
+export const TOMBSTONE_PREFIX = "removed-";
 
 /** Gives every string a prefix, so that a `bigint`, a `Uint8Array` and -0 can have their own. */
 function tagValue(this: Record<string, unknown>, key: string, value: unknown): unknown {
@@ -105,38 +104,10 @@ function untagValue(_key: string, value: unknown): unknown {
   return value.startsWith("b") ? Uint8Array.from(text === "" ? [] : text.split(","), Number) : text;
 }
 
-/** Returns a text that differs for any two values that a call or the saved state can hold. */
-function encodeTaggedJson(value: object): string {
+export function encodeValue(value: SavedState | SavedMutation): string {
   return JSON.stringify(value, tagValue);
 }
 
-/** As `encodeTaggedJson`, and also tells `NaN` and the infinities from `null`, as which they are saved. */
-export function encodeComparisonKey(value: object): string {
-  return JSON.stringify(value, function (this: Record<string, unknown>, key: string, item: unknown) {
-    return typeof item === "number" && !Number.isFinite(item) ? String(item) : tagValue.call(this, key, item);
-  });
-}
-
-/** A write waits for other clients' updates, and the application's state must not change meanwhile. */
-export function copyAppState(appState: unknown): unknown {
-  return JSON.parse(encodeTaggedJson({ appState }), untagValue).appState;
-}
-
-export function createValueFormat(key: string): ValueFormat<StoredValue> {
-  return {
-    parse(text) {
-      if (text === undefined) return { rooms: [], mutations: [] };
-      const value = JSON.parse(text, untagValue);
-      if (value?.version !== FIRST_FORMAT_VERSION && value?.version !== FORMAT_VERSION) {
-        const expected = `${FIRST_FORMAT_VERSION} or ${FORMAT_VERSION}`;
-        throw new Error(`the value of key ${key} has version ${value?.version}, expected ${expected}`);
-      }
-      return value;
-    },
-    stringify(value) {
-      const hasNewFields = value.mutations.some(({ localId, body }) => localId ?? body.failure);
-      return encodeTaggedJson({ ...value, version: hasNewFields ? FORMAT_VERSION : FIRST_FORMAT_VERSION });
-    },
-    createClearedValue,
-  };
+export function decodeValue<Value>(text: string): Value {
+  return JSON.parse(text, untagValue);
 }

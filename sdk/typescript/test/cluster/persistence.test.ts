@@ -30,7 +30,7 @@ test("a crashed application loses and repeats no mutation, outcome or event", as
         await sleep(2);
         if (!hasCrashed) savedText = text;
         // The process is gone, so nothing that waits for this write ever happens.
-        else await new Promise(() => {});
+        else throw new Error("the process has crashed");
       },
     };
     const initialState = { submittedCount: 0, results: [] as unknown[], events: [] as unknown[] };
@@ -40,6 +40,7 @@ test("a crashed application loses and repeats no mutation, outcome or event", as
       urls,
       token,
       timeoutMs: Infinity,
+      onListenerError: (error) => hasCrashed || console.error(error),
       persistence: {
         store,
         captureState: () => state,

@@ -3,14 +3,13 @@
 
 import { act, cleanup, renderHook } from "@testing-library/react";
 import { createElement } from "react";
-import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { ClientStore, CurlewClient } from "../../src/node.ts";
+import { afterEach, expect, test, vi } from "vitest";
+import { ClientStore } from "../../src/index.ts";
+import { CurlewClient } from "../../src/node.ts";
 import { CurlewProvider, useLiveList } from "../../src/react.ts";
 import { createPosition, FakeSocket, Harness, settleCall } from "./harness.ts";
 import { startClient, TestStorage } from "./saved-state.ts";
 
-// In happy-dom, `navigator.locks` is `null`. A browser without Web Locks omits it.
-beforeEach(() => void vi.stubGlobal("navigator", {}));
 afterEach(cleanup);
 
 class CallRecorder {

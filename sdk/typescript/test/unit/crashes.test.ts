@@ -82,7 +82,7 @@ class CrashingStorage extends TestStorage {
 
   private async runStep(): Promise<void> {
     this.hasCrashed ||= this.remainingStepCount-- === 0;
-    if (this.hasCrashed) await new Promise(() => {});
+    if (this.hasCrashed) throw new Error("the process has crashed");
   }
 }
 
@@ -104,6 +104,7 @@ async function startApplication(storage: CrashingStorage, refusedValues: number[
   const harness = new Harness({
     token: createToken("ann"),
     timeoutMs: Infinity,
+    onListenerError: () => {},
     persistence: {
       store,
       captureState: () => state,

@@ -95,7 +95,7 @@ test.for(["fixed", "provider"])(
 );
 
 test("a value of another format is refused", async () => {
-  await expect(ClientStore.open(new TestStorage('{"version":3}'), "key")).rejects.toThrow("version 3");
+  await expect(ClientStore.open(new TestStorage('{"version":4}'), "key")).rejects.toThrow("version 4");
 });
 
 test("a mutation with retry: false is not saved, but follows an earlier one that is being saved", async () => {

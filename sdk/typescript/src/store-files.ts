@@ -1,0 +1,190 @@
+// The store for Node. Each slot is a directory with the files `lock` and `log`, so no client ever waits for another.
+//
+// Each line of a log is one write in JSON. A log is created, and later compacted, by renaming a synced file of one line.
+// That rename also commits an adoption: the line names the adopted slots, and whoever reads it deletes them.
+
+import { constants, mkdir, open, readdir, readFile, rename, rm, stat } from "node:fs/promises";
+import { dirname, join, resolve } from "node:path";
+import { acquireFileLock, hashKey } from "./store-file-locks.ts";
+import type { ReleaseLock } from "./store-locks.ts";
+import {
+  FORMAT_VERSION,
+  type Slot,
+  type SlotHeader,
+  type SlotStore,
+  type SlotWrite,
+} from "./stored-value.ts";
+
+/** A log is compacted once its later lines exceed its first by this many characters. */
+const COMPACTION_SLACK_LENGTH = 1024 * 1024;
+
+/** Names the directory, on a local file system, in which `ClientStore` keeps its files. */
+export class FileStorage {
+  readonly directory: string;
+
+  constructor(directory: string) {
+    if (!directory) throw new TypeError(`directory is ${JSON.stringify(directory)}, expected a path`);
+    this.directory = resolve(directory);
+  }
+}
+
+function ignoreMissingFile(error: NodeJS.ErrnoException): undefined {
+  if (error.code !== "ENOENT") throw error;
+}
+
+async function syncDirectory(path: string): Promise<void> {
+  // Windows cannot sync a directory.
+  if (process.platform === "win32") return;
+  const directory = await open(path, "r");
+  await directory.sync().finally(() => directory.close());
+}
+
+async function createDirectory(path: string): Promise<void> {
+  const firstCreatedPath = (await mkdir(path, { recursive: true, mode: 0o700 })) ?? path;
+  for (let child = path; child.length >= firstCreatedPath.length; child = dirname(child))
+    await syncDirectory(dirname(child));
+}
+
+/** Returns the length of the line. */
+async function writeLine(path: string, flags: string | number, write: SlotWrite): Promise<number> {
+  const line = `${JSON.stringify({ version: FORMAT_VERSION, ...write })}\n`;
+  const file = await open(path, flags, 0o600);
+  try {
+    await file.writeFile(line);
+    await file.datasync();
+    return line.length;
+  } finally {
+    await file.close();
+  }
+}
+
+function parseLog(path: string, text: string): SlotWrite[] {
+  const lines = text.trimEnd().split("\n");
+  return lines.flatMap((line, index) => {
+    let write: SlotWrite & { version: number };
+    try {
+      write = JSON.parse(line);
+    } catch (cause) {
+      // Only the last append can be torn, and it was not confirmed.
+      if (index > 0 && index === lines.length - 1) return [];
+      throw new Error(`line ${index + 1} of ${path} is corrupt`, { cause });
+    }
+    if (write?.version === FORMAT_VERSION) return write;
+    throw new Error(`line ${index + 1} of ${path} has version ${write?.version}, expected ${FORMAT_VERSION}`);
+  });
+}
+
+function replayWrites(writes: SlotWrite[]): Slot {
+  const rows = [...new Map(writes.flatMap(({ changes }) => changes))];
+  const mutations = rows.filter((row): row is [number, string] => row[1] !== null);
+  return {
+    ...(writes.at(-1) as SlotWrite).header,
+    mutations: mutations.sort(([left], [right]) => left - right),
+  };
+}
+
+/** One client writes through it. Only a lock's holder changes a slot, so a slot that exists has the expected revision. */
+export class FileStore implements SlotStore {
+  readonly hasSharedLocks = true;
+  private readonly directory: string;
+  /** How much may be appended before a compaction. It is 0 after a failed write, which may have left a torn line. */
+  private remainingLength = 0;
+
+  constructor(storage: FileStorage, key: string) {
+    this.directory = join(storage.directory, hashKey(key));
+  }
+
+  async lockSlot(id: string, isNew: boolean): Promise<ReleaseLock | undefined> {
+    if (isNew) await createDirectory(this.getPath(id));
+    const releaseLock = await acquireFileLock(this.getPath(id, "lock")).catch(ignoreMissingFile);
+    if (releaseLock === undefined) return undefined;
+    const deleteIfUnwritten = async () => (await this.hasLog(id)) || this.deleteSlots([id]);
+    return () => deleteIfUnwritten().catch(ignoreMissingFile).finally(releaseLock);
+  }
+
+  async listSlotIds(): Promise<string[]> {
+    const entries = await readdir(this.directory, { withFileTypes: true }).catch(ignoreMissingFile);
+    return (entries ?? []).flatMap((entry) => (entry.isDirectory() ? entry.name : []));
+  }
+
+  async readSlots(ids?: string[]): Promise<Slot[]> {
+    // Every log is read, because any of them may have adopted one of `ids`.
+    const logs = new Map<string, SlotWrite[] | undefined>();
+    for (;;) {
+      const writtenIds: string[] = [];
+      for (const id of await this.listSlotIds()) if (await this.hasLog(id)) writtenIds.push(id);
+      const unreadIds = writtenIds.filter((id) => logs.get(id) === undefined);
+      for (const id of unreadIds) logs.set(id, await this.readLog(id).catch(ignoreMissingFile));
+      if (unreadIds.length > 0) continue;
+      return writtenIds
+        .filter((id) => ids?.includes(id) ?? true)
+        .map((id) => replayWrites(logs.get(id) ?? []));
+    }
+  }
+
+  async commitWrite(write: SlotWrite): Promise<boolean> {
+    const { header, adoptedSlots } = write;
+    const { remainingLength } = this;
+    this.remainingLength = 0;
+    for (const { id } of adoptedSlots) if (!(await this.hasLog(id))) return false;
+    try {
+      if (header.revision > 1 && remainingLength > 0 && adoptedSlots.length === 0) {
+        const flags = constants.O_WRONLY | constants.O_APPEND;
+        this.remainingLength =
+          remainingLength - (await writeLine(this.getPath(header.id, "log"), flags, write));
+      } else {
+        this.remainingLength = (await this.rewriteLog(write)) + COMPACTION_SLACK_LENGTH;
+      }
+      return true;
+    } catch (error) {
+      return ignoreMissingFile(error as NodeJS.ErrnoException) ?? false;
+    }
+  }
+
+  async replaceSlots(header: SlotHeader): Promise<void> {
+    // Deleting first frees the space that the write may need.
+    await this.deleteSlots(await this.listSlotIds()).catch(ignoreMissingFile);
+    const releaseLock = await this.lockSlot(header.id, true);
+    const write = { header, changes: [], adoptedSlots: [] };
+    if (!releaseLock || !(await this.commitWrite(write).finally(releaseLock)))
+      return this.replaceSlots(header);
+    // A running client may have started a new slot before it could see `header`.
+    await this.deleteSlots((await this.listSlotIds()).filter((id) => id !== header.id));
+  }
+
+  /** Returns the length of the new log. */
+  private async rewriteLog(write: SlotWrite): Promise<number> {
+    const { id, revision } = write.header;
+    const { mutations } = replayWrites([...(revision > 1 ? await this.readLog(id) : []), write]);
+    const length = await writeLine(this.getPath(id, "log.new"), "w", { ...write, changes: mutations });
+    await rename(this.getPath(id, "log.new"), this.getPath(id, "log"));
+    await syncDirectory(this.getPath(id));
+    await this.deleteSlots(write.adoptedSlots.map((slot) => slot.id));
+    return length;
+  }
+
+  /** Also completes an adoption whose client has not deleted the adopted slots. */
+  private async readLog(id: string): Promise<SlotWrite[]> {
+    const path = this.getPath(id, "log");
+    const writes = parseLog(path, await readFile(path, "utf8"));
+    for (const adoptedSlot of writes[0]?.adoptedSlots ?? []) {
+      if (!(await this.hasLog(adoptedSlot.id))) continue;
+      await syncDirectory(this.getPath(id));
+      await this.deleteSlots([adoptedSlot.id]);
+    }
+    return writes;
+  }
+
+  private async deleteSlots(ids: string[]): Promise<void> {
+    for (const id of ids) await rm(this.getPath(id), { recursive: true, force: true, maxRetries: 3 });
+    if (ids.length > 0) await syncDirectory(this.directory);
+  }
+
+  private async hasLog(id: string): Promise<boolean> {
+    return (await stat(this.getPath(id, "log")).catch(ignoreMissingFile)) !== undefined;
+  }
+
+  private getPath(id: string, fileName = ""): string {
+    return join(this.directory, id, fileName);
+  }
+}

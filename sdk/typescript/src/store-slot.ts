@@ -1,0 +1,170 @@
+// One client's slot: its lock, its writes, and the adoption of slots whose clients have ended.
+//
+// A mutation is in exactly one slot, because an adoption moves it in one transaction. Its first send, and a report that
+// it will never run, each wait for a write of that slot, which fails if the slot is gone. So no mutation is sent under
+// two identities, even if a slot is adopted or deleted while its client runs.
+
+import { createSessionId } from "./platform.ts";
+import type { ReleaseLock } from "./store-locks.ts";
+import type { SavedMutation, SavedState, Slot, SlotStore, SlotWrite, Subject } from "./stored-value.ts";
+import { decodeValue, encodeValue, TOMBSTONE_PREFIX } from "./stored-value.ts";
+
+/** Maps the id of a request to its mutation, or to `null` for a deletion. */
+export type MutationChanges = Map<number, SavedMutation | null>;
+export type MutationEntry = [requestId: number, mutation: SavedMutation];
+
+export type WriteResult =
+  | { status: "saved"; adoptedMutations: MutationEntry[] }
+  /** An orphan has changed, or this slot is gone with the mutations of `lostIds`, and the next write starts a new one. */
+  | { status: "refused"; lostIds: Set<number> }
+  /** `ClientStore.remove` was called after `ClientStore.open`. */
+  | { status: "removed" };
+
+/** The key of each slot of this process whose client has closed, by the release of its lock. */
+const closingKeys = new Map<Promise<void>, string>();
+
+export async function waitForClosingSlots(key: string): Promise<void> {
+  await Promise.all([...closingKeys].map(([release, closingKey]) => closingKey === key && release));
+}
+
+/** Calls of `scanSlots` and `writeSlot` must not overlap. */
+export class OwnedSlot {
+  private id = createSessionId();
+  private revision = 0;
+  private savedMs: number;
+  private queuedMs = Infinity;
+  private readonly revisionsAtOpen: Map<string, number>;
+  /** Whether any slot had a mutation at `ClientStore.open`. */
+  readonly expectsMutations: boolean;
+  private readonly heldLocks = new Map<string, ReleaseLock>();
+  /** The locked slots of clients that have ended, which the next write deletes. */
+  private orphans: SlotWrite["adoptedSlots"] = [];
+  /** Their mutations, until a write has succeeded. */
+  private adoptedMutations: MutationEntry[] = [];
+  /** How many of those a rejected write has already moved to this slot. */
+  private movedCount = 0;
+  /** Whether the last write was rejected, and so may have taken effect. */
+  private hasFailed = false;
+  /** The mutations that may be in the slot, by request id, in the order of their first writes. */
+  private readonly writtenMutations = new Map<number, SavedMutation>();
+
+  constructor(
+    private readonly store: SlotStore,
+    private readonly key: string,
+    slotsAtOpen: Slot[],
+  ) {
+    this.revisionsAtOpen = new Map(slotsAtOpen.map(({ id, revision }) => [id, revision]));
+    this.expectsMutations = slotsAtOpen.some(({ mutations }) => mutations.length > 0);
+    // The device's clock may have been set back.
+    this.savedMs = Math.max(0, ...slotsAtOpen.map(({ savedMs }) => savedMs + 1));
+  }
+
+  get isAdopting(): boolean {
+    return this.adoptedMutations.length > 0;
+  }
+
+  /** Returns the id from which the outcomes of `session` must be kept, because the next client would ask for them. */
+  getLowestSavedId(session: string): number | undefined {
+    for (const { id, body } of this.writtenMutations.values()) if (body.session === session) return id;
+    return undefined;
+  }
+
+  /** Locks the slots of `subject` whose clients have ended, for the next write to adopt. Returns whether a write is due. */
+  async scanSlots(subject: Subject, allocateRequestId: () => number): Promise<boolean> {
+    await waitForClosingSlots(this.key);
+    await this.resolveFailedWrite();
+    const ids = await this.store.listSlotIds();
+    const lockedIds: string[] = [];
+    try {
+      for (const id of ids.filter((id) => !this.heldLocks.has(id) && !id.startsWith(TOMBSTONE_PREFIX)))
+        if (await this.acquireLock(id)) lockedIds.push(id);
+      const slots = lockedIds.length > 0 ? await this.store.readSlots(lockedIds) : [];
+      slots.sort((left, right) => left.queuedMs - right.queuedMs);
+      for (const { id, revision, queuedMs, isClosed, state, mutations } of slots) {
+        // Without shared locks, the client of a slot that is unchanged since `open` is presumed to have crashed.
+        const hasEnded = this.store.hasSharedLocks || isClosed || this.revisionsAtOpen.get(id) === revision;
+        if (!hasEnded || ![subject, undefined].includes(decodeValue<SavedState>(state).subject)) continue;
+        this.orphans.push({ id, revision });
+        if (mutations.length > 0) this.queuedMs = Math.min(this.queuedMs, queuedMs);
+        for (const [, text] of mutations)
+          this.adoptedMutations.push([allocateRequestId(), decodeValue(text)]);
+      }
+    } finally {
+      await this.releaseLocks();
+    }
+    return this.orphans.length > 0 || !ids.includes(this.id);
+  }
+
+  /** Writes `state` and `changes`, and adopts the orphans. Unless it succeeds, the next write must repeat `changes`. */
+  async writeSlot(state: string, changes: MutationChanges, isClosed: boolean): Promise<WriteResult> {
+    await this.resolveFailedWrite();
+    // Another client's scan can hold the lock of a slot that has no write yet.
+    while (!this.heldLocks.has(this.id) && !(await this.acquireLock(this.id))) this.id = createSessionId();
+    for (const id of this.revision === 0 ? await this.store.listSlotIds() : [])
+      if (id.startsWith(TOMBSTONE_PREFIX) && !this.revisionsAtOpen.has(id)) return { status: "removed" };
+    this.savedMs = Math.max(this.savedMs, Date.now());
+    this.queuedMs = Math.min(this.queuedMs, this.savedMs);
+    const { id, revision, savedMs, queuedMs } = this;
+    const allChanges = [...this.adoptedMutations, ...changes];
+    const write: SlotWrite = {
+      header: { id, revision: revision + 1, savedMs, queuedMs, isClosed, state },
+      changes: allChanges.map(([requestId, mutation]) => [requestId, mutation && encodeValue(mutation)]),
+      adoptedSlots: this.orphans,
+    };
+    const isCommitted = await this.store.commitWrite(write).catch((error) => {
+      this.hasFailed = true;
+      for (const [requestId, mutation] of changes)
+        if (mutation) this.writtenMutations.set(requestId, mutation);
+      throw error;
+    });
+    const isLost = !isCommitted && (revision === 0 || (await this.readRevision()) !== revision);
+    const lostIds = new Set(isLost && revision > 0 ? this.writtenMutations.keys() : []);
+    for (const requestId of lostIds) this.writtenMutations.delete(requestId);
+    if (isLost) [this.id, this.revision, this.queuedMs] = [createSessionId(), 0, Infinity];
+    const adoptedMutations = this.adoptedMutations.splice(isCommitted || isLost ? 0 : this.movedCount);
+    [this.orphans, this.movedCount] = [[], this.adoptedMutations.length];
+    await this.releaseLocks();
+    if (!isCommitted) return { status: "refused", lostIds };
+    this.revision++;
+    for (const [requestId, mutation] of allChanges) {
+      if (mutation) this.writtenMutations.set(requestId, mutation);
+      else this.writtenMutations.delete(requestId);
+    }
+    if (this.writtenMutations.size === 0) this.queuedMs = Infinity;
+    return { status: "saved", adoptedMutations };
+  }
+
+  /** Releases all locks once `finalWrite` has ended, and then settles as it did. */
+  closeAfter(finalWrite: Promise<void>): Promise<void> {
+    const result = finalWrite.finally(() => this.releaseLocks([]));
+    const forgetKey = () => void closingKeys.delete(release);
+    const release: Promise<void> = result.then(forgetKey, forgetKey);
+    closingKeys.set(release, this.key);
+    return result;
+  }
+
+  private async resolveFailedWrite(): Promise<void> {
+    if (this.hasFailed && (await this.readRevision()) > this.revision) {
+      this.revision++;
+      [this.orphans, this.movedCount] = [[], this.adoptedMutations.length];
+    }
+    this.hasFailed = false;
+  }
+
+  private async readRevision(): Promise<number> {
+    return (await this.store.readSlots([this.id]))[0]?.revision ?? 0;
+  }
+
+  private async acquireLock(id: string): Promise<boolean> {
+    const releaseLock = await this.store.lockSlot(id, id === this.id);
+    if (releaseLock) this.heldLocks.set(id, releaseLock);
+    return releaseLock !== undefined;
+  }
+
+  /** A release frees its lock even if its cleanup fails, so it must not fail the write that precedes it. */
+  private async releaseLocks(keptIds = [this.id, ...this.orphans.map(({ id }) => id)]): Promise<void> {
+    const locks = [...this.heldLocks].filter(([id]) => !keptIds.includes(id));
+    for (const [id] of locks) this.heldLocks.delete(id);
+    await Promise.allSettled(locks.map(([, releaseLock]) => releaseLock()));
+  }
+}
