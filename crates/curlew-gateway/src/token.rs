@@ -78,16 +78,23 @@ impl Identity {
             Some(RolesClaim::List(roles)) => roles,
         };
         let auth = Arc::new(Auth { subject: Some(known.sub), roles, claims, address_group: None });
-        Self { auth, expires_ms: Some(convert_to_ms(known.exp)), key_fingerprint: None }.check_expiry(now_ms)
+        let expires_ms = Some(convert_to_ms(known.exp));
+        check_expiry(expires_ms, now_ms).map(|()| Self { auth, expires_ms, key_fingerprint: None })
     }
+}
 
-    pub(crate) fn check_expiry(self, now_ms: u64) -> Result<Self, CallError> {
-        if self.expires_ms.is_some_and(|expires_ms| now_ms >= expires_ms) {
-            Err(create_expiry_error())
-        } else {
-            Ok(self)
-        }
+/// Fails with `token_expired` from `expires_ms` on.
+pub(crate) fn check_expiry(expires_ms: Option<u64>, time_ms: u64) -> Result<(), CallError> {
+    if expires_ms.is_some_and(|expires_ms| time_ms >= expires_ms) {
+        Err(create_expiry_error())
+    } else {
+        Ok(())
     }
+}
+
+/// Returns the `exp` among the claims of `auth`. A delegated identity has none, because its node checks each request.
+pub(crate) fn read_expiry_ms(auth: &Auth) -> Option<u64> {
+    auth.claims.to_value::<KnownClaims>().ok().map(|claims| convert_to_ms(claims.exp))
 }
 
 #[derive(Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use curlew_types::{CallError, ClusterSecret, Payload, SystemCode};
@@ -10,8 +10,8 @@ use jsonwebtoken::{Algorithm, DecodingKey};
 use parking_lot::RwLock;
 
 use crate::token::{
-    Identity, KeyFingerprint, TokenKey, check_length, convert_to_ms, create_invalid_token_error,
-    create_validation,
+    Identity, KeyFingerprint, TokenKey, check_expiry, check_length, convert_to_ms,
+    create_invalid_token_error, create_validation,
 };
 
 /// The total length of the cached tokens. The cache is emptied when it is full.
@@ -59,8 +59,15 @@ pub struct TokenVerifier {
     secret: ClusterSecret,
     authority: Option<Arc<dyn TokenAuthority>>,
     state: Arc<RwLock<VerifierState>>,
-    /// How far the cluster time is ahead of this process's clock. It is negative if that is behind.
-    cluster_lead_ms: Arc<AtomicI64>,
+    cluster_time: Arc<ClusterTime>,
+}
+
+/// The cluster time that a shard last recorded.
+struct ClusterTime {
+    /// It bounds the time from below if this process's clock steps back before the next record.
+    recorded_ms: AtomicU64,
+    /// How far it was ahead of this process's clock. It is negative if it was behind.
+    lead_ms: AtomicI64,
 }
 
 /// What was derived from one generation of the keys.
@@ -95,12 +102,30 @@ impl TokenVerifier {
             "a gateway credential needs an authority"
         );
         let state = Arc::new(RwLock::new(VerifierState::new(&secret, 0)));
-        Self { state, secret, authority, cluster_lead_ms: Arc::new(AtomicI64::new(UNKNOWN_LEAD_MS)) }
+        let cluster_time = Arc::new(ClusterTime { recorded_ms: 0.into(), lead_ms: UNKNOWN_LEAD_MS.into() });
+        Self { state, secret, authority, cluster_time }
     }
 
     /// Records that the cluster time was `cluster_time_ms` at this process's Unix time `now_ms`.
     pub(crate) fn record_cluster_time(&self, cluster_time_ms: u64, now_ms: u64) {
-        self.cluster_lead_ms.store(cluster_time_ms.wrapping_sub(now_ms).cast_signed(), Ordering::Relaxed);
+        self.cluster_time.recorded_ms.store(cluster_time_ms, Ordering::Relaxed);
+        self.cluster_time
+            .lead_ms
+            .store(cluster_time_ms.wrapping_sub(now_ms).cast_signed(), Ordering::Relaxed);
+    }
+
+    /// Returns the time against which `exp` and `nbf` are checked: the later of this process's Unix time `now_ms` and the
+    /// cluster time. So neither a slow clock here nor a cluster time that stands still prolongs a token.
+    pub(crate) fn get_token_time_ms(&self, now_ms: u64) -> u64 {
+        let ClusterTime { recorded_ms, lead_ms } = &*self.cluster_time;
+        now_ms
+            .saturating_add_signed(lead_ms.load(Ordering::Relaxed).max(0))
+            .max(recorded_ms.load(Ordering::Relaxed))
+    }
+
+    /// Fails if the verified `identity` has expired by this process's Unix time `now_ms`, or by the cluster time.
+    pub(crate) fn check_expiry(&self, identity: &Identity, now_ms: u64) -> Result<(), CallError> {
+        check_expiry(identity.expires_ms, self.get_token_time_ms(now_ms))
     }
 
     /// Returns how long after the Unix time `now_ms` the verified `identity` may first be used, or its refusal
@@ -119,7 +144,7 @@ impl TokenVerifier {
             ));
         }
         // A revocation has the cluster time, so the process's own clock stands in only until that is known.
-        let time_ms = match self.cluster_lead_ms.load(Ordering::Relaxed) {
+        let time_ms = match self.cluster_time.lead_ms.load(Ordering::Relaxed) {
             // `init` and `recover` must work on a node with a slow clock, and there is no cluster time before them.
             UNKNOWN_LEAD_MS if identity.auth.is_admin() => return Ok(Duration::ZERO),
             UNKNOWN_LEAD_MS => now_ms,
@@ -140,7 +165,8 @@ impl TokenVerifier {
         }
     }
 
-    /// Verifies `token` at the Unix time `now_ms`. It blocks if the authority does.
+    /// Verifies `token` at this process's Unix time `now_ms`, or at the cluster time if that is later. It blocks if
+    /// the authority does.
     pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
         self.verify_within(token, now_ms, Duration::MAX)
     }
@@ -152,13 +178,18 @@ impl TokenVerifier {
         now_ms: u64,
         timeout: Duration,
     ) -> Result<Identity, CallError> {
-        self.verify_locally(token, now_ms, true).unwrap_or_else(|| {
+        self.verify_at(token, self.get_token_time_ms(now_ms), timeout)
+    }
+
+    fn verify_at(&self, token: &str, time_ms: u64, timeout: Duration) -> Result<Identity, CallError> {
+        self.verify_locally_at(token, time_ms, true).unwrap_or_else(|| {
             let generation = self.update_generation();
             let authority =
                 self.authority.as_ref().expect("without an authority every token is verified locally");
-            let identity = authority.verify_token_within(token, now_ms, timeout)?;
+            let identity = authority.verify_token_within(token, time_ms, timeout)?;
             self.cache_identity(generation, token, &identity);
-            Ok(identity)
+            // A node that verifies for this process uses its own time.
+            check_expiry(identity.expires_ms, time_ms).map(|()| identity)
         })
     }
 
@@ -170,18 +201,27 @@ impl TokenVerifier {
         now_ms: u64,
         is_repeated: bool,
     ) -> Option<Result<Identity, CallError>> {
+        self.verify_locally_at(token, self.get_token_time_ms(now_ms), is_repeated)
+    }
+
+    fn verify_locally_at(
+        &self,
+        token: &str,
+        time_ms: u64,
+        is_repeated: bool,
+    ) -> Option<Result<Identity, CallError>> {
         if let Err(error) = check_length(token) {
             return Some(Err(error));
         }
         let generation = self.update_generation();
         let state = self.state.read();
         if let Some(identity) = state.identities.get(token) {
-            return Some(identity.clone().check_expiry(now_ms));
+            return Some(check_expiry(identity.expires_ms, time_ms).map(|()| identity.clone()));
         }
         let is_outside =
             || jsonwebtoken::decode_header(token).is_ok_and(|header| header.alg != Algorithm::HS256);
         let key = state.key.as_ref().filter(|_| self.authority.is_none() || !is_outside())?;
-        let result = key.verify(token, now_ms);
+        let result = key.verify(token, time_ms);
         drop(state);
         if is_repeated && let Ok(identity) = &result {
             self.cache_identity(generation, token, identity);
@@ -200,7 +240,7 @@ impl TokenVerifier {
         // Only the time comes from the unverified claims. The verification at that time checks the signature.
         let Expiry { exp } =
             jsonwebtoken::decode(token, &DecodingKey::from_secret(&[]), &validation).ok()?.claims;
-        self.verify(token, convert_to_ms(exp).checked_sub(1)?).ok()
+        self.verify_at(token, convert_to_ms(exp).checked_sub(1)?, Duration::MAX).ok()
     }
 
     /// Fails if the key that verified `identity` has since been removed. The error is `token_expired`, after

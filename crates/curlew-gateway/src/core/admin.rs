@@ -12,6 +12,7 @@ use super::Core;
 use super::bulk_targets::SessionStep;
 use super::output::{DisconnectReason, LinkId, Output};
 use crate::LinkTarget;
+use crate::token::{check_expiry, read_expiry_ms};
 
 const MAX_ADMIN_LINKS: usize = 64;
 /// A request may take any time, but its node must keep sending statuses.
@@ -20,8 +21,9 @@ const ADMIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
 pub(super) struct AdminLink {
     request: RequestId,
     heard_at: Duration,
-    /// The request, until the node's first status shows its cluster.
+    /// The request, until the node's first status shows its cluster and its time.
     unsent: Option<LinkRequest>,
+    token_expires_ms: Option<u64>,
     /// The parts of the result that have arrived.
     received_text: String,
     target: LinkTarget,
@@ -37,19 +39,27 @@ impl Core {
         admin_request: AdminRequest,
     ) -> RequestId {
         let step = SessionStep::from_request(&admin_request);
-        self.send_on_admin_link(now, step, |id| LinkRequest::Admin { id, auth, request: admin_request })
+        self.send_on_admin_link(now, step, read_expiry_ms(&auth), |id| LinkRequest::Admin {
+            id,
+            auth,
+            request: admin_request,
+        })
     }
 
     /// Asks whether the token of `auth` was revoked, even of a node that does not serve.
     /// [`Output::AdminReply`] answers it, without text.
     pub fn start_revocation_check(&mut self, now: Duration, auth: Arc<Auth>) -> RequestId {
-        self.send_on_admin_link(now, None, |id| LinkRequest::CheckRevocation { id, auth })
+        self.send_on_admin_link(now, None, read_expiry_ms(&auth), |id| LinkRequest::CheckRevocation {
+            id,
+            auth,
+        })
     }
 
     fn send_on_admin_link(
         &mut self,
         now: Duration,
         step: Option<SessionStep>,
+        token_expires_ms: Option<u64>,
         create_request: impl FnOnce(RequestId) -> LinkRequest,
     ) -> RequestId {
         self.now = now;
@@ -57,14 +67,18 @@ impl Core {
         let session_target = step.and_then(|step| self.bulk_targets.renew_target(now, step));
         let error = match session_target.or_else(|| self.upstream.get_admin_target(now)) {
             Some(target) if self.admin_links.len() < MAX_ADMIN_LINKS => {
-                let (is_local, mut unsent) = (target == LinkTarget::Local, Some(create_request(request)));
-                let link = self.outputs.open_link(target.clone());
-                if let Some(request) = unsent.take_if(|_| is_local) {
-                    self.outputs.push(Output::Send { link, requests: vec![request] });
-                }
+                let (link, unsent) = (self.outputs.open_link(target.clone()), Some(create_request(request)));
                 self.admin_links.insert(
                     link,
-                    AdminLink { request, heard_at: now, unsent, received_text: String::new(), target, step },
+                    AdminLink {
+                        request,
+                        heard_at: now,
+                        unsent,
+                        token_expires_ms,
+                        received_text: String::new(),
+                        target,
+                        step,
+                    },
                 );
                 return request;
             }
@@ -81,9 +95,14 @@ impl Core {
         } else if let LinkResponse::RevocationChecked { result, .. } = response {
             self.finish_admin_request(link, result.map(|()| String::new()));
         } else if let Some(admin_link) = self.admin_links.get_mut(&link) {
-            let is_accepted =
-                matches!(&response, LinkResponse::Status(status) if self.upstream.accepts_node(status));
-            if let Some(request) = admin_link.unsent.take_if(|_| is_accepted) {
+            if let LinkResponse::Status(status) = &response
+                && (admin_link.target == LinkTarget::Local || self.upstream.accepts_node(status))
+                && let Some(request) = admin_link.unsent.take()
+            {
+                // The request needs no node that serves, so the process may not know the cluster time.
+                if let Err(error) = check_expiry(admin_link.token_expires_ms, status.time_ms) {
+                    return self.finish_admin_request(link, Err(error));
+                }
                 self.outputs.push(Output::Send { link, requests: vec![request] });
             }
             if let LinkResponse::AdminPart(text) = &response {

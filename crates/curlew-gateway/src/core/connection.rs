@@ -344,7 +344,7 @@ impl Core {
         }
         Some(
             self.now
-                .saturating_add(Duration::from_millis(expires_ms.saturating_sub(self.get_unix_time_ms()))),
+                .saturating_add(Duration::from_millis(expires_ms.saturating_sub(self.get_token_time_ms()))),
         )
     }
 

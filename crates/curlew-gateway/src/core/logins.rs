@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::ServerFrame;
-use curlew_protocol::link::{Authorization, LinkRequest};
+use curlew_protocol::link::{Authorization, LinkRequest, STATUS_INTERVAL_MS};
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{Auth, CallError, Position, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
@@ -20,7 +20,7 @@ use super::requests::Requester;
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
 use crate::rate_limits::{Caller, RequestClass};
-use crate::token::{Identity, create_expiry_error};
+use crate::token::{Identity, check_expiry, create_expiry_error, read_expiry_ms};
 use crate::verifier::{MAX_ACTIVATION_DELAY, MAX_REFRESH_DELAY};
 
 /// What a waiting message counts besides its bytes.
@@ -33,6 +33,8 @@ pub(super) struct Logins {
     unpolled_tokens: VecDeque<(ConnectionId, String)>,
     /// The verifier's generation when the connections' keys were last checked.
     key_generation: u64,
+    /// How far the cluster time was ahead of this process's clock at the last status, once it is known.
+    cluster_lead_ms: Option<u64>,
 }
 
 /// A token that has not taken effect yet, by the check that it awaits. A connection has at most one.
@@ -174,9 +176,38 @@ impl Core {
         }
     }
 
+    /// Returns the time against which tokens expire.
+    pub(super) fn get_token_time_ms(&self) -> u64 {
+        self.config.tokens.get_token_time_ms(self.get_unix_time_ms())
+    }
+
+    /// Passes the cluster time to the verifier, and checks the tokens that were accepted by another time.
+    pub(super) fn update_token_time(&mut self) {
+        if !self.upstream.has_cluster_time() {
+            return;
+        }
+        let (cluster_time_ms, unix_time_ms) =
+            (self.upstream.get_cluster_time_ms(self.now), self.get_unix_time_ms());
+        self.config.tokens.record_cluster_time(cluster_time_ms, unix_time_ms);
+        let lead_ms = cluster_time_ms.saturating_sub(unix_time_ms);
+        let previous_lead_ms = self.logins.cluster_lead_ms.replace(lead_ms);
+        if previous_lead_ms.is_none() {
+            self.refuse_early_tokens(cluster_time_ms);
+        }
+        // The delay of statuses varies, which must not cause a pass over all connections.
+        if lead_ms > previous_lead_ms.unwrap_or(0) + STATUS_INTERVAL_MS {
+            self.calls.fail_matching_held_calls(DisconnectReason::Unreachable, |call| {
+                check_expiry(read_expiry_ms(&call.auth), cluster_time_ms).is_err()
+            });
+            for id in self.connections.keys().collect::<Vec<_>>() {
+                self.update_timer(id);
+            }
+        }
+    }
+
     /// Refuses the connections and calls whose tokens were issued after the first known `cluster_time_ms`. Until
     /// then only this process's clock has judged them, and nothing has run under them.
-    pub(super) fn refuse_early_tokens(&mut self, cluster_time_ms: u64) {
+    fn refuse_early_tokens(&mut self, cluster_time_ms: u64) {
         let is_early = |auth: &Auth| !auth.is_admin() && auth.get_issue_time_ms() > cluster_time_ms;
         self.calls.fail_matching_held_calls(DisconnectReason::Unreachable, |call| is_early(&call.auth));
         for id in self.connections.keys().collect::<Vec<_>>() {

@@ -153,7 +153,7 @@ pub struct Core {
 
 impl Core {
     /// Creates one of `config.shard_count` shards. `seed` decides its jitter and its order of nodes, and
-    /// `unix_time_ms` is the time against which tokens expire.
+    /// `unix_time_ms` is the process's wall clock.
     pub fn new(now: Duration, unix_time_ms: u64, config: GatewayConfig, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let shard_count = config.shard_count.max(1);
@@ -203,7 +203,7 @@ impl Core {
         }
     }
 
-    /// Corrects the time against which tokens expire, after the system clock was stepped.
+    /// Corrects the process's Unix time, after the system clock was stepped.
     pub fn set_unix_time(&mut self, now: Duration, unix_time_ms: u64) {
         self.unix_time = (unix_time_ms, now);
     }
@@ -245,15 +245,8 @@ impl Core {
             LinkResponse::Echo => self.flush_queue.hot_window.handle_probe_answer(now, link),
             LinkResponse::Parked { id } => self.calls.handle_parked(link, id),
             LinkResponse::Status(status) => {
-                let had_cluster_time = self.upstream.has_cluster_time();
                 self.upstream.handle_status(now, link, status, &mut self.rng, &mut self.outputs);
-                if self.upstream.has_cluster_time() {
-                    let cluster_time_ms = self.upstream.get_cluster_time_ms(now);
-                    self.config.tokens.record_cluster_time(cluster_time_ms, self.get_unix_time_ms());
-                    if !had_cluster_time {
-                        self.refuse_early_tokens(cluster_time_ms);
-                    }
-                }
+                self.update_token_time();
                 if self.stream_link == Some(link) {
                     self.next_tick_at = self.next_tick_at.min(now);
                 }

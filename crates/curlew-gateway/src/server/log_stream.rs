@@ -118,9 +118,7 @@ impl LogStream {
     async fn read_page(&mut self) -> Result<Bytes, CallError> {
         let (auth, request) = (Arc::clone(&self.identity.auth), self.reader.create_request());
         let text = self.mailbox.request(|responder| ShardMessage::Admin(auth, request, responder)).await?;
-        if self.identity.expires_ms.is_some_and(|expires_ms| read_unix_time_ms() >= expires_ms) {
-            return Err(CallError::system(SystemCode::TokenExpired, "the token has expired"));
-        }
+        self.tokens.check_expiry(&self.identity, read_unix_time_ms())?;
         self.tokens.check_key(&self.identity)?;
         let page = serde_json::from_str(&text).map_err(|error| {
             CallError::system(

@@ -203,7 +203,7 @@ impl Router {
             return Ok(identity);
         }
         tokio::time::sleep(delay).await;
-        identity.check_expiry(read_unix_time_ms())
+        self.tokens.check_expiry(&identity, read_unix_time_ms()).map(|()| identity)
     }
 
     /// Authenticates a call. One with a key and an expired token may be the retry of a call that committed,

@@ -19,7 +19,10 @@ use crate::model::{Cluster, NodeLink, create_config, mint_token};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-struct ModelConnector(Arc<Mutex<Cluster>>);
+struct ModelConnector {
+    cluster: Arc<Mutex<Cluster>>,
+    cluster_lead_ms: u64,
+}
 
 struct ModelSender {
     cluster: Arc<Mutex<Cluster>>,
@@ -29,17 +32,23 @@ struct ModelSender {
 impl Connector for ModelConnector {
     fn connect(&self, target: LinkTarget, sink: Arc<dyn GatewaySink>) -> Box<dyn LinkSender> {
         let link = Arc::new(Mutex::new(NodeLink::new(&target)));
-        let (cluster, weak_link) = (self.0.clone(), Arc::downgrade(&link));
-        thread::spawn(move || run_link(&cluster, &weak_link, &*sink));
-        Box::new(ModelSender { cluster: self.0.clone(), link })
+        let (cluster, weak_link) = (self.cluster.clone(), Arc::downgrade(&link));
+        let lead_ms = self.cluster_lead_ms;
+        thread::spawn(move || run_link(&cluster, lead_ms, &weak_link, &*sink));
+        Box::new(ModelSender { cluster: self.cluster.clone(), link })
     }
 }
 
-fn run_link(cluster: &Mutex<Cluster>, link: &Weak<Mutex<NodeLink>>, sink: &dyn LinkSink) {
+fn run_link(
+    cluster: &Mutex<Cluster>,
+    cluster_lead_ms: u64,
+    link: &Weak<Mutex<NodeLink>>,
+    sink: &dyn LinkSink,
+) {
     let started_at = Instant::now();
     while let Some(link) = link.upgrade() {
         let (mut cluster, mut link) = (cluster.lock(), link.lock());
-        cluster.time_ms = read_unix_time_ms();
+        cluster.time_ms = read_unix_time_ms() + cluster_lead_ms;
         if cluster.nodes[link.node].is_down {
             return sink.close();
         }
@@ -76,11 +85,17 @@ pub struct TestGateway {
 
 impl TestGateway {
     pub fn start(configure: impl FnOnce(&mut GatewayConfig)) -> Self {
+        Self::start_with_cluster_lead(0, configure)
+    }
+
+    /// Starts a gateway whose clock is `cluster_lead_ms` behind the cluster time.
+    pub fn start_with_cluster_lead(cluster_lead_ms: u64, configure: impl FnOnce(&mut GatewayConfig)) -> Self {
         let mut config = GatewayConfig { shard_count: 2, ..create_config(Topology::Embedded) };
         configure(&mut config);
         let cluster = Arc::new(Mutex::new(Cluster::new()));
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let handle = Gateway::start(config, listener, Arc::new(ModelConnector(cluster.clone()))).unwrap();
+        let connector = ModelConnector { cluster: cluster.clone(), cluster_lead_ms };
+        let handle = Gateway::start(config, listener, Arc::new(connector)).unwrap();
         Self { address: handle.get_local_address(), handle: Some(handle), cluster }
     }
 

@@ -18,5 +18,6 @@ mod record_ends;
 mod scenarios;
 mod server;
 mod simulation;
+mod slow_clock;
 mod tls;
 mod tokens;

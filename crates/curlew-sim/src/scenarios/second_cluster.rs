@@ -26,6 +26,8 @@ fn run_with_gateway(script: impl Fn(&mut World, Epoch) + Send) {
         world.set_up_cluster();
         assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
         world.wait_until("the gateway is ready", |world| get_gateway_status(world, GATEWAY).ready);
+        // A repeated call of the setup could reach a second cluster, whose history the checker does not follow.
+        world.wait_until("the setup's calls have ended", |world| world.clients.pending_request_count == 0);
         let epoch = get_gateway_status(world, GATEWAY).epoch;
         script(world, epoch);
     });
