@@ -120,6 +120,16 @@ class Driver:
                 result = await client.query("echo", args)
                 result.update(big=f"{result['big']:d}", bytes=base64.b64encode(result["bytes"]).decode())
                 print_output("result", id=request_id, result=result)
+            case "watch":
+                async for snapshot in client.watch(command["name"], command["args"]):
+                    outcome = (
+                        {"error": snapshot.error.code}
+                        if snapshot.error
+                        else {"result": self.write_value(snapshot.result)}
+                    )
+                    print_output(
+                        "item", id=request_id, item={**outcome, "seq": snapshot.seq, "isLive": snapshot.is_live}
+                    )
             case "join":
                 subscription = await client.join(command["rooms"], QueryCall(command["name"], command["args"]))
                 self.subscriptions[request_id] = subscription

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_client::{
     Client, ClientOptions, ConnectionState, CoreConfig, Endpoints, Reply, RequestOptions, Subscription,
-    SubscriptionItem, TokenSource,
+    SubscriptionItem, TokenSource, Watch, WatchItem,
 };
 use curlew_protocol::frame::JoinQuery;
 use curlew_types::{CallError, Payload, ValueError};
@@ -45,6 +45,7 @@ enum Command {
     Mutate { id: u64, name: String, args: Value, retry: Option<bool> },
     Echo { id: u64, big: String, bytes: Vec<u8>, count: i64 },
     Join { id: u64, rooms: Vec<String>, name: String, args: Value },
+    Watch { id: u64, name: String, args: Value },
     Leave { id: u64 },
     Token { token: Option<String> },
 }
@@ -97,6 +98,21 @@ async fn print_subscription(id: u64, join: impl Future<Output = Result<Subscript
             SubscriptionItem::Gap { reason, .. } => json!({"gap": reason}),
             SubscriptionItem::Removed { error, .. } => json!({"removed": error.code}),
         };
+        println!("{}", json!({"type": "item", "id": id, "item": item}));
+    }
+}
+
+async fn print_watch(id: u64, mut watch: Watch) {
+    while let Some(item) = watch.next_item().await {
+        let snapshot = match item {
+            WatchItem::Snapshot(snapshot) => snapshot,
+            WatchItem::Ended(error) => return print_result(id, Err(&error)),
+        };
+        let mut item = json!({"seq": snapshot.seq(), "isLive": snapshot.is_live});
+        match snapshot.result {
+            Ok(result) => item["result"] = convert_payload(&result),
+            Err(error) => item["error"] = json!(error.code),
+        }
         println!("{}", json!({"type": "item", "id": id, "item": item}));
     }
 }
@@ -156,6 +172,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
                 let query = JoinQuery { name: name.into(), args: read_arguments(&args)? };
                 let join = client.join(rooms.iter().map(|room| room.as_str().into()).collect(), Some(query));
                 subscriptions.insert(id, tokio::spawn(print_subscription(id, join)));
+            }
+            Command::Watch { id, name, args } => {
+                tokio::spawn(print_watch(id, client.watch(&name, read_arguments(&args)?)));
             }
             Command::Leave { id } => subscriptions.remove(&id).ok_or("id is not a subscription")?.abort(),
             Command::Token { token } => drop(token_requests.try_recv()?.send(token)),

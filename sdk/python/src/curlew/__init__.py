@@ -6,6 +6,7 @@ from ._state import Closed, Connected, Connecting, ConnectionState, Reconnecting
 from ._subscription import Event, Gap, Removal, Subscription
 from ._token import TokenProvider
 from ._typed import MutationCall, QueryCall, Room
+from ._watch import Watch, WatchSnapshot
 
 __all__ = [
     "Client",
@@ -25,4 +26,6 @@ __all__ = [
     "Room",
     "Subscription",
     "TokenProvider",
+    "Watch",
+    "WatchSnapshot",
 ]

@@ -15,6 +15,7 @@ from ._subscription import Event, Subscription
 from ._token import TokenProvider
 from ._transport import Transport
 from ._typed import MutationCall, QueryCall, Room
+from ._watch import Watch
 
 Result = TypeVar("Result")
 RoomEvent = TypeVar("RoomEvent")
@@ -139,6 +140,8 @@ class Client:
     ) -> asyncio.Future[Any]:
         """Calls a mutation, which runs at most once and never before this client's earlier ones.
 
+        When its future is done, each watch of the client reflects the mutation, or is not live.
+
         With `retry=False`, it is sent at most once, and fails at once during a backoff. Later mutations do not wait
         for it, and it never runs after one of them. That suits a value that the next call replaces.
         """
@@ -176,8 +179,19 @@ class Client:
         addresses = list(dict.fromkeys(room.address if isinstance(room, Room) else room for room in room_list))
         return self._submit_request("join", lambda: self._build_join(addresses, query), timeout_s)
 
+    @overload
+    def watch(self, call: QueryCall[Result], /) -> Watch[Result]: ...
+
+    @overload
+    def watch(self, name: str, /, args: Arguments | None = None) -> Watch[Any]: ...
+
+    def watch(self, call: QueryCall[Any] | str, /, args: Arguments | None = None) -> Watch[Any]:
+        """Keeps a query's result current, across reconnects."""
+        name, args = (call, args) if isinstance(call, str) else (call.name, call.args)
+        return self._session.open_watch(lambda: copy_call(name, args))
+
     def close(self) -> None:
-        """Stops permanently. Pending requests fail, and subscriptions lose their rooms."""
+        """Stops permanently. Pending requests fail, subscriptions lose their rooms, and watches end."""
         self._session.close(CurlewError("unavailable", "the client is closed"))
 
     def _build_join(self, addresses: list[str], query: QueryCall[Any] | None) -> Fields:

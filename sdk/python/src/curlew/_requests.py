@@ -62,6 +62,14 @@ class Request:
     def may_have_committed(self) -> bool:
         return self.kind == "mutate" and self.unrefused_attempt_count > 0
 
+    def settle_future(self, result: object, error: CurlewError | None) -> None:
+        if self.future.done():
+            return
+        if error is None:
+            self.future.set_result(result)
+        else:
+            self.future.set_exception(error)
+
 
 @dataclass(frozen=True)
 class SendContext:
@@ -73,6 +81,16 @@ class SendContext:
     after: str | None
     # Joins wait while this is set, because a resume needs a connection that is in no room.
     is_resuming: bool
+
+
+def check_request_bytes(fields: Fields) -> int:
+    """Returns the encoded size of `fields`, unless a node would refuse their frame."""
+    byte_count = len(encode_value(fields))
+    frame_bytes = byte_count + FRAME_OVERHEAD_BYTES
+    if frame_bytes > MAX_REQUEST_BYTES:
+        message = f"the request has {frame_bytes} bytes, and the limit is {MAX_REQUEST_BYTES}"
+        raise CurlewError("request_too_large", message)
+    return byte_count
 
 
 class Requests:
@@ -114,11 +132,7 @@ class Requests:
     def insert_request(
         self, kind: RequestKind, fields: Fields, timeout_s: float, future: asyncio.Future[Any], *, can_retry: bool
     ) -> None:
-        byte_count = len(encode_value(fields))
-        frame_bytes = byte_count + FRAME_OVERHEAD_BYTES
-        if frame_bytes > MAX_REQUEST_BYTES:
-            message = f"the request has {frame_bytes} bytes, and the limit is {MAX_REQUEST_BYTES}"
-            raise CurlewError("request_too_large", message)
+        byte_count = check_request_bytes(fields)
         max_count, max_bytes = self._max_pending_requests, self._max_pending_bytes
         if len(self._pending) >= max_count or self._pending_bytes + byte_count > max_bytes:
             limits = f"max_pending_requests is {max_count}, max_pending_bytes is {max_bytes}"
@@ -147,16 +161,14 @@ class Requests:
         self._set_ready(request, True)
 
     def finish_request(self, request: Request, result: object = None, error: CurlewError | None = None) -> None:
+        self.remove_request(request)
+        request.settle_future(result, error)
+
+    def remove_request(self, request: Request) -> None:
         self._set_ready(request, False)
         request.deadline_timer.cancel()
         del self._pending[request.id]
         self._pending_bytes -= request.byte_count
-        if request.future.done():
-            return
-        if error is None:
-            request.future.set_result(result)
-        else:
-            request.future.set_exception(error)
 
     def record_admission(self, request: Request) -> None:
         """Records that the query or mutation `request` has run."""

@@ -4,16 +4,20 @@ import asyncio
 import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from typing import Any
 
 from ._backoffs import read_retry_after_s
 from ._errors import CurlewError, has_system_code, is_transient, parse_error
 from ._protocol import Fields, encode_value
-from ._requests import Request, Requests, SendContext
+from ._requests import Request, Requests, SendContext, check_request_bytes
 from ._rooms import Rooms
 from ._state import Closed, Connected, Connecting, ConnectionState, Reconnecting
 from ._subscription import Event, Gap, Subscriber, Subscription
 from ._timing import Timer, draw_backoff_s
 from ._transport import Transport, TransportListener
+from ._watch import Watch, Watcher
+from ._watches import Watches
 
 
 @dataclass(frozen=True)
@@ -39,6 +43,7 @@ class Session:
         self.state_listeners: list[Callable[[ConnectionState], object]] = []
         self.requests = Requests(options.max_pending_requests, options.max_pending_bytes, self.schedule_flush)
         self.rooms = Rooms(options.max_buffered_items, self._send_leave)
+        self._watches = Watches(self.schedule_flush)
         self._retries_overloaded = options.retries_overloaded
         self._loop = asyncio.get_running_loop()
         self._is_flush_scheduled = False
@@ -64,10 +69,22 @@ class Session:
         self._transport = open_transport(self)
 
     def is_answer_owed(self) -> bool:
-        return self.requests.unanswered_count > 0 or self.rooms.has_pins
+        return self.requests.unanswered_count > 0 or self.rooms.has_pins or self._watches.is_answer_owed
 
     def has_requests(self) -> bool:
-        return self.requests.pending_count > 0
+        return self.requests.pending_count > 0 or self._watches.has_new_watch
+
+    def open_watch(self, build_call: Callable[[], Fields]) -> Watch[Any]:
+        watch_id, watcher = self.requests.allocate_id(), Watcher()
+        try:
+            if isinstance(self.state, Closed):
+                raise self.state.error.with_traceback(None)
+            call = build_call()
+            check_request_bytes(call)
+            self._watches.insert_watch(watch_id, call, watcher)
+        except CurlewError as error:
+            watcher.end_watch(error)
+        return Watch(watcher, lambda: self._remove_watch(watch_id))
 
     def close(self, error: CurlewError) -> None:
         if isinstance(self.state, Closed):
@@ -78,6 +95,7 @@ class Session:
         for request in self.requests.list_requests():
             self.requests.abandon_request(request, error)
         self.rooms.evict_rooms(self.rooms.list_addresses(), error)
+        self._watches.end_all(error)
         self._set_state(Closed(error))
 
     def accept_subject(self, subject: str | None) -> bool:
@@ -119,6 +137,7 @@ class Session:
         self._resume_timer.cancel()
         self.requests.reset_connection()
         self.rooms.reset_connection()
+        self._watches.reset_connection()
         self._open_record.clear()
 
     def handle_frame(self, name: str, fields: Fields) -> None:
@@ -132,6 +151,13 @@ class Session:
                 self._finish_record()
                 self._handle_joined(fields)
                 self.schedule_flush()
+            case "results":
+                self._observe_position(fields["seq"], fields["cursor"])
+                self._watches.handle_results(fields)
+            case "behind":
+                self._watches.handle_behind(fields["ids"])
+            case "unwatched":
+                self._handle_unwatched(fields["id"], parse_error(fields["error"]))
             case "gap":
                 if fields["reason"] == "unknown_cursor":
                     # Every read after that cursor would be refused, the reload included.
@@ -161,6 +187,21 @@ class Session:
             self._advance_stream(events[-1].seq, events[-1].cursor)
             self.rooms.deliver_record(events)
 
+    def _remove_watch(self, watch_id: int) -> None:
+        if self._watches.remove_watch(watch_id):
+            self._transport.send_frame("unwatch", {"id": watch_id})
+
+    def _handle_unwatched(self, watch_id: int, error: CurlewError) -> None:
+        failure_count = self._watches.get_failure_count(watch_id)
+        if failure_count is None:
+            return
+        if self._transport.should_reconnect(error, failure_count):
+            self._transport.handle_connection_error(error)
+        elif is_transient(error):
+            self._watches.schedule_retry(watch_id, error)
+        else:
+            self._watches.end_watch(watch_id, error)
+
     def _send_leave(self, addresses: list[str]) -> None:
         self._transport.send_frame("leave", {"rooms": addresses})
 
@@ -182,6 +223,8 @@ class Session:
             if name == "join":
                 self.rooms.pin_rooms(fields["id"], fields["rooms"])
             self._transport.send_request(name, fields)
+        for fields in self._watches.take_frames(self._newest_cursor):
+            self._transport.send_request("watch", fields)
 
     def _enter_epoch(self, epoch: str) -> None:
         """Starts a new session, because the old one's outcomes may have been lost with its epoch."""
@@ -222,9 +265,13 @@ class Session:
         if request and error and cursor is None:
             self._handle_unstored_error(request, error)
         elif request:
+            self.requests.remove_request(request)
+            deliver_reply = partial(request.settle_future, reply.get("result"), error)
             if request.kind == "mutate":
                 self.requests.acknowledgement.record_result(len(encode_value(reply)))
-            self.requests.finish_request(request, reply.get("result"), error)
+                self._watches.handle_mutation_reply(reply["seq"], deliver_reply)
+            else:
+                deliver_reply()
             self.requests.record_admission(request)
 
     def _handle_unstored_error(self, request: Request, error: CurlewError) -> None:
