@@ -84,8 +84,10 @@ pub struct GatewayConfig {
     /// The size of each of these pools: unanswered requests, partly received or queued requests, and output
     /// that sockets have not accepted. HTTP has its own pools for the last two.
     pub queue_bytes: usize,
-    /// The size of the pool for the rooms that connections are in.
+    /// The size of the pool for the rooms that connections are in, and for their watches.
     pub room_pool_bytes: usize,
+    /// The size of the live queries' results.
+    pub watch_result_bytes: usize,
     /// The bytes of requests that one link carries ahead of its node's confirmation.
     pub link_window_bytes: u64,
     /// Each caller's calls and joins per second. The shards share it.
@@ -127,6 +129,7 @@ impl GatewayConfig {
             room_buffer_bytes: 256 << 20,
             queue_bytes: 1 << 30,
             room_pool_bytes: 1 << 30,
+            watch_result_bytes: 1 << 30,
             link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             rate_limits: crate::RateLimits::default(),
             connections: Arc::default(),
@@ -135,11 +138,12 @@ impl GatewayConfig {
     }
 
     /// Lowers the five pools and the room buffers to about `budget_bytes` together. A shard's share of a pool
-    /// still holds the largest message, so set `shard_count` first. The room pool gets a further sixth, with no
-    /// maximum, because its use grows with the connections.
+    /// still holds the largest message, so set `shard_count` first. The room pool and the live queries' results
+    /// each get a further sixth, with no maximum, because their use grows with the connections.
     pub fn limit_memory(&mut self, budget_bytes: usize) {
         let min_pool_bytes = MIN_POOL_BYTES.max(self.shard_count * MIN_SHARD_POOL_BYTES);
         self.room_pool_bytes = (budget_bytes / 6).max(min_pool_bytes);
+        self.watch_result_bytes = self.room_pool_bytes;
         self.queue_bytes = self.queue_bytes.min(self.room_pool_bytes);
         self.room_buffer_bytes = self.room_buffer_bytes.min(budget_bytes / 6);
     }

@@ -81,13 +81,14 @@ pub fn check_query_string(text: &str) -> bool {
     let encoded = form_urlencoded::Serializer::new(String::new())
         .extend_pairs(query.access_token.iter().map(|token| ("access_token", token)))
         .extend_pairs(query.after.iter().map(|after| ("after", after)))
+        .extend_pairs(query.arguments.iter().map(|arguments| ("args", arguments)))
         .extend_pairs(query.rooms.iter().map(|room| ("room", room)))
         .append_pair("other", text)
         .finish();
     let again = EventStreamQuery::parse(&encoded);
     assert_eq!(
-        (&again.rooms, again.after, again.access_token),
-        (&query.rooms, query.after, query.access_token)
+        (&again.rooms, again.after, again.access_token, again.arguments),
+        (&query.rooms, query.after, query.access_token, query.arguments)
     );
     !query.rooms.is_empty()
 }

@@ -1,4 +1,4 @@
-//! The query string of `GET /v1/events`.
+//! The query string of `GET /v1/events` and `GET /v1/watch/NAME`.
 
 use std::borrow::Cow;
 
@@ -10,6 +10,7 @@ pub(crate) struct EventStreamQuery<'a> {
     pub rooms: Vec<RoomAddress>,
     pub after: Option<Cow<'a, str>>,
     pub access_token: Option<Cow<'a, str>>,
+    pub arguments: Option<Cow<'a, str>>,
     pub marks_record_ends: bool,
 }
 
@@ -22,6 +23,7 @@ impl<'a> EventStreamQuery<'a> {
                 "room" => query.rooms.push(value.into()),
                 "after" => query.after = Some(value),
                 "access_token" => query.access_token = Some(value),
+                "args" => query.arguments = Some(value),
                 "record_ends" => query.marks_record_ends = value == "true",
                 _ => {}
             }

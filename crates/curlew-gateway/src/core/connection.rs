@@ -127,11 +127,8 @@ impl Core {
 
     /// Adds a Server-Sent Events connection. The core writes its whole HTTP response.
     pub fn open_event_stream(&mut self, now: Duration, request: EventStreamRequest) -> ConnectionId {
-        let key_check = self.config.tokens.check_key(&request.identity);
-        let id = self.open_connection(now, Format::EventStream, request.identity);
-        self.connections[id].is_chunked = request.is_chunked;
-        if let Err(error) = key_check {
-            self.close_with_error(id, error, CloseCode::Policy);
+        let id = self.open_http_stream(now, request.identity, request.is_chunked);
+        if self.connections[id].phase == Phase::Closing {
             return id;
         }
         self.connections[id].features.record_ends = request.marks_record_ends;
@@ -142,6 +139,29 @@ impl Core {
         self.enqueue_operation(id, Operation { kind, rooms: request.rooms });
         self.admit_connection(id);
         id
+    }
+
+    /// Adds a Server-Sent Events connection, which is closing already if the key of its token has been removed.
+    pub(super) fn open_http_stream(
+        &mut self,
+        now: Duration,
+        identity: Identity,
+        is_chunked: bool,
+    ) -> ConnectionId {
+        let key_check = self.config.tokens.check_key(&identity);
+        let id = self.open_connection(now, Format::EventStream, identity);
+        self.connections[id].is_chunked = is_chunked;
+        if let Err(error) = key_check {
+            self.close_with_error(id, error, CloseCode::Policy);
+        }
+        id
+    }
+
+    /// Answers the Server-Sent Events connection `id`, which has no response yet, with the status of `error`.
+    pub(super) fn refuse_http_stream(&mut self, id: ConnectionId, error: CallError) {
+        let is_admin = self.connections[id].identity.auth.is_admin();
+        self.append_output(id, Priority::Urgent, |bytes| sse::write_refusal(error, is_admin, bytes));
+        self.begin_closing(id);
     }
 
     fn open_connection(&mut self, now: Duration, format: Format, identity: Identity) -> ConnectionId {
@@ -275,6 +295,9 @@ impl Core {
         // Clients compare cursors by `seq`, so a heartbeat has none inside a record.
         let has_cursor = listener.get_room_count() > 0 && listener.position.is_record_end();
         let cursor = has_cursor.then_some(Cursor { position: listener.position, ..limit });
+        let is_event_stream = connection.format == Format::EventStream;
+        let cursor =
+            cursor.or_else(|| is_event_stream.then(|| self.watches.confirm_stream_cursor(id, limit))?);
         connection.has_open_record &= !has_cursor;
         let time_ms = self.upstream.get_cluster_time_ms(self.now);
         // A heartbeat overtakes the events that wait for a hot room's turn, a join or an access check.
@@ -451,6 +474,7 @@ impl Core {
 
     pub(super) fn begin_closing(&mut self, id: ConnectionId) {
         self.release_rooms(id);
+        self.watches.remove_connection(id);
         self.awaiting_stream.remove(&id);
         self.moves.remove_connection(id);
         let connection = &mut self.connections[id];

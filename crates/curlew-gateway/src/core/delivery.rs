@@ -156,6 +156,7 @@ impl Core {
         } else {
             (self.get_stream_limit(id), thread)
         };
+        self.queue_watch_frames(id);
         let (mut written_bytes, mut is_lent) = (0, false);
         let is_written = self.write_through(id, limit, &mut |id, bytes| {
             (written_bytes, is_lent) = match write(id, bytes, thread) {
@@ -184,6 +185,9 @@ impl Core {
         if is_written && !is_closing && kept_state.is_none() {
             self.advance_operations(id);
             self.continue_stream(id, Priority::Backlog);
+        }
+        if self.needs_watch_frames(id) {
+            self.flush_queue.push(self.now, id, &mut self.connections[id].flush_state, Priority::Backlog);
         }
         written_bytes
     }
@@ -339,22 +343,34 @@ impl Core {
 
     /// Queues `frame` behind the events that connection `id` has been given so far.
     pub(super) fn send_frame(&mut self, id: ConnectionId, frame: &ServerFrame) {
-        let connection = &mut self.connections[id];
-        let format = connection.format;
+        let (format, needs_retry) =
+            (self.connections[id].format, matches!(frame, ServerFrame::Unavailable { .. }));
         self.statistics.counts.gap_count += u64::from(matches!(frame, ServerFrame::Gap { .. }));
+        self.append_frames(id, Priority::Urgent, needs_retry, |bytes| format.encode_frame(frame, bytes));
+    }
+
+    /// Lets `write` append frames for connection `id`. An event stream's first ones follow its response's head and a
+    /// `retry` field, which `needs_retry` repeats.
+    pub(super) fn append_frames(
+        &mut self,
+        id: ConnectionId,
+        priority: Priority,
+        needs_retry: bool,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let connection = &self.connections[id];
         let (needs_head, is_chunked) = (connection.needs_response_head, connection.is_chunked);
+        let needs_retry = connection.format == Format::EventStream && (needs_head || needs_retry);
         if needs_head {
-            self.append_output(id, Priority::Urgent, |bytes| sse::write_head(is_chunked, bytes));
+            self.append_output(id, priority, |bytes| sse::write_head(is_chunked, bytes));
             self.connections[id].needs_response_head = false;
         }
-        let needs_retry =
-            format == Format::EventStream && (needs_head || matches!(frame, ServerFrame::Unavailable { .. }));
         let retry_ms = needs_retry.then(|| self.rng.random_range(sse::RETRY_RANGE_MS));
-        self.append_output(id, Priority::Urgent, |bytes| {
+        self.append_output(id, priority, |bytes| {
             if let Some(retry_ms) = retry_ms {
                 sse::write_retry(retry_ms, bytes);
             }
-            format.encode_frame(frame, bytes);
+            write(bytes);
         });
     }
 

@@ -14,6 +14,7 @@ use super::connection::Phase;
 use super::operations::{Operation, OperationKind};
 use super::output::DisconnectReason;
 use super::schedule::Priority;
+use super::watches::WatchedQuery;
 use super::{ConnectionId, Core};
 use crate::rate_limits::{Caller, RequestClass};
 use crate::token::create_expiry_error;
@@ -225,9 +226,10 @@ impl Core {
                 validate_rooms(&rooms)?;
                 self.enqueue_operation(id, Operation { kind: OperationKind::Leave, rooms })
             }
-            ClientFrame::Watch { .. } | ClientFrame::Unwatch { .. } => {
-                return Err(create_malformed_error("this gateway does not serve live queries"));
+            ClientFrame::Watch { id: frame_id, name, args, after } => {
+                self.handle_watch(id, frame_id, WatchedQuery { name, arguments: to_arguments(args), after })?;
             }
+            ClientFrame::Unwatch { id: frame_id } => self.handle_unwatch(id, frame_id),
             ClientFrame::Ping { id: ping_id } => self.answer_ping(id, ping_id),
             ClientFrame::Stay {} => self.handle_stay(id),
         }

@@ -264,6 +264,7 @@ impl Core {
         }
         let connection = &mut self.connections[id];
         (connection.identity, connection.pending_token) = (identity, None);
+        self.watches.replace_auth(self.now, id, &connection.identity.auth);
         if connection.suspension.take().is_some() {
             let listener = &connection.listener;
             for membership in listener.iterate_rooms().filter_map(|room| listener.find_membership(room)) {

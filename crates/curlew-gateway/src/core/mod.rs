@@ -35,11 +35,12 @@ mod schedule;
 mod statistics;
 mod stream;
 mod upstream;
+mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkResponse, NodeStatus, RequestId, Role, STATUS_INTERVAL_MS};
+use curlew_protocol::link::{LinkRequest, LinkResponse, NodeStatus, RequestId, Role, STATUS_INTERVAL_MS};
 use curlew_types::{Cursor, Epoch, Position, Seq};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -70,6 +71,8 @@ use self::schedule::FlushQueue;
 pub use self::schedule::WriteThread;
 use self::statistics::Statistics;
 use self::upstream::Upstream;
+use self::watches::Watches;
+pub use self::watches::{WatchStreamRequest, WatchedQuery};
 use crate::GatewayConfig;
 use crate::input_pool::InputPool;
 
@@ -137,6 +140,7 @@ pub struct Core {
 
     rooms: RoomTable,
     grants: Grants,
+    watches: Watches,
     connections: SlotMap<ConnectionId, Connection>,
     timers: BTreeSet<(Duration, ConnectionId)>,
     awaiting_stream: BTreeSet<ConnectionId>,
@@ -187,6 +191,7 @@ impl Core {
             bulk_targets: BulkTargets::default(),
             rooms: RoomTable::new(config.hot_delivery_count),
             grants: Grants::new(shard_count),
+            watches: Watches::new(&config),
             connections: SlotMap::default(),
             timers: BTreeSet::new(),
             awaiting_stream: BTreeSet::new(),
@@ -265,7 +270,7 @@ impl Core {
                 self.update_upstream();
             }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
-            LinkResponse::Watch(_) => {}
+            LinkResponse::Watch(response) => self.handle_watch_response(response),
             LinkResponse::Access(response) => self.handle_access_response(response),
             LinkResponse::RevocationChecked { id, result } => {
                 if let Some(Requester::Hello(connection)) = self.requests.complete(id) {
@@ -326,6 +331,8 @@ impl Core {
             self.request_windows.remove_abandoned(|id| self.calls.contains(id) || self.requests.contains(id));
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);
+            let overdue_position = self.upstream.get_overdue_position(now);
+            self.watches.handle_tick(now, self.upstream.is_stream_current(now), overdue_position);
         }
         if self.upstream.get_next_check_time().is_some_and(|check_at| now >= check_at) {
             self.upstream.check_stream(now, self.frontier, &mut self.outputs);
@@ -335,6 +342,7 @@ impl Core {
         self.deliver_answers();
         self.send_due_advice();
         self.fire_timers();
+        self.dispatch_watch_outputs();
     }
 
     /// Returns when [`Core::handle_timeout`] and [`Core::flush`] next have work. It may be in the past.
@@ -349,6 +357,7 @@ impl Core {
             .chain(self.calls.get_next_time(self.now))
             .chain(self.upstream.get_next_check_time())
             .chain(self.moves.get_next_time())
+            .chain(self.watches.get_next_time(self.is_streaming))
             .fold(self.next_tick_at, Duration::min)
     }
 
@@ -371,6 +380,11 @@ impl Core {
         self.outputs.pop().or_else(|| {
             self.unsubscribe_released_rooms();
             self.send_access_requests();
+            // The stream's start shows that the node has the history of the watches' cursors.
+            if self.is_streaming {
+                self.watches
+                    .send_requests(self.now, |request| self.upstream.send(LinkRequest::Watch(request)));
+            }
             self.upstream.take_outgoing().or_else(|| self.take_call_batch()).or_else(|| self.take_probe())
         })
     }
@@ -430,6 +444,7 @@ impl Core {
             self.subscriptions.clear();
             self.recall_requests();
             self.recall_grants();
+            self.watches.handle_link_change(self.now);
             self.start_stream();
         }
 

@@ -68,7 +68,9 @@ impl Core {
     }
 
     pub(super) fn deliver_answers(&mut self) {
-        while let Some(Answer { id, frame, mut result, cursor, retry_after_ms }) = self.calls.pop_answer() {
+        while let Some(Answer { id, frame, mut result, cursor, is_query, retry_after_ms }) =
+            self.calls.pop_answer()
+        {
             if let Some(mean_ms) = retry_after_ms {
                 let draw_delay_ms = || self.rng.random_range(mean_ms / 2..=mean_ms * 3 / 2);
                 result = result.map_err(|error| add_retry_hint(error, draw_delay_ms));
@@ -84,6 +86,9 @@ impl Core {
                 connection.call_count -= 1;
                 connection.answered_at = self.now;
                 self.send_reply(connection_id, frame_id, result, cursor);
+                if let Some(cursor) = cursor.filter(|_| !is_query) {
+                    self.watches.record_reply(connection_id, cursor.position.seq);
+                }
                 self.close_if_drained(connection_id);
             }
         }

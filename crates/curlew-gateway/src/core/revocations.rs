@@ -60,6 +60,7 @@ impl Core {
             connection.is_revoked = true;
             (connection.pending_token, connection.deferred_messages) = (None, None);
             self.release_rooms(id);
+            self.watches.remove_connection(id);
         } else {
             self.close_with_error(id, error, CloseCode::Policy);
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use curlew_queue::Share;
 
+use super::watches::WatchCounts;
 use super::{ConnectionId, Core};
 
 /// What has happened since the last [`Core::take_statistics`].
@@ -17,6 +18,9 @@ pub(crate) struct Counts {
     pub disconnections: BTreeMap<&'static str, u64>,
     /// The calls that the shard refused as excess.
     pub shed_counts: BTreeMap<Share, u64>,
+    pub watch_counts: WatchCounts,
+    /// The watches that were refused or ended with `overloaded`.
+    pub overloaded_watch_count: u64,
 }
 
 /// A shard's current sizes.
@@ -29,6 +33,8 @@ pub(crate) struct Sizes {
     pub request_bytes: usize,
     pub outbox_bytes: usize,
     pub room_buffer_bytes: usize,
+    pub watch_count: usize,
+    pub watch_result_bytes: usize,
 }
 
 #[derive(Default)]
@@ -63,6 +69,7 @@ impl Core {
 
     pub(crate) fn take_statistics(&mut self) -> (Counts, Sizes) {
         let (room_count, room_buffer_bytes) = self.rooms.get_size();
+        let (watch_count, watch_result_bytes) = self.watches.get_size();
         let sizes = Sizes {
             connection_count: self.connections.len(),
             stalled_count: self.statistics.stalled_count,
@@ -72,7 +79,10 @@ impl Core {
             request_bytes: self.requests.get_size_bytes() + self.calls.get_size().1,
             outbox_bytes: self.outbox_bytes,
             room_buffer_bytes,
+            watch_count,
+            watch_result_bytes,
         };
+        self.statistics.counts.watch_counts = self.watches.take_counts();
         self.statistics.counts.shed_counts = self.calls.take_shed_counts();
         (std::mem::take(&mut self.statistics.counts), sizes)
     }

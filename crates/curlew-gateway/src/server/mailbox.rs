@@ -16,7 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::input_age::InputAge;
 use super::socket::ClientSocket;
 use super::write_batch::WriteBatch;
-use crate::core::{ConnectionId, EventStreamRequest, LinkId};
+use crate::core::{ConnectionId, EventStreamRequest, LinkId, WatchStreamRequest};
 use crate::token::Identity;
 use crate::{GatewaySink, LinkReader, LinkSink};
 
@@ -24,6 +24,7 @@ use crate::{GatewaySink, LinkReader, LinkSink};
 pub(super) enum Handover {
     WebSocket { handshake_response: Vec<u8>, address: std::net::IpAddr },
     EventStream(EventStreamRequest),
+    WatchStream(WatchStreamRequest),
 }
 
 pub(super) struct NewConnection {

@@ -33,10 +33,12 @@ pub(super) struct ShardMetrics {
     written_bytes: IntCounter,
     disconnections: IntCounterVec,
     shed_calls: IntCounter,
+    /// Whole results, patches, watches that fell behind, and watches that got `overloaded`.
+    watch_counters: [IntCounter; 4],
     /// When the gateway last warned of each procedure.
     shed_warning_times: Arc<Mutex<BTreeMap<Share, Instant>>>,
     /// Each gauge, and this shard's part of its value.
-    gauges: [(IntGauge, i64); 8],
+    gauges: [(IntGauge, i64); 10],
     publish_at: Duration,
 }
 
@@ -51,6 +53,20 @@ impl ShardMetrics {
             queue_bytes.with_label_values(&["gateway_requests"]),
             queue_bytes.with_label_values(&["gateway_output"]),
             queue_bytes.with_label_values(&["room_buffers"]),
+            public.add_gauge("curlew_gateway_watches", "The live queries that the connections watch."),
+            queue_bytes.with_label_values(&["gateway_watch_results"]),
+        ];
+        let watch_updates =
+            public.add_counters("curlew_watch_updates_total", &["form"], "The results sent to watchers.");
+        let watch_counters = [
+            watch_updates.with_label_values(&["whole"]),
+            watch_updates.with_label_values(&["patch"]),
+            public.add_counter(
+                "curlew_watches_behind_total",
+                "The times that a live watch fell over 1 s behind.",
+            ),
+            public
+                .add_counter("curlew_watches_overloaded_total", "The watches that ended with `overloaded`."),
         ];
         let disconnections = public.add_counters(
             "curlew_disconnections_total",
@@ -70,6 +86,7 @@ impl ShardMetrics {
             disconnections,
             shed_calls: public
                 .add_counter("curlew_shed_calls_total", "The calls that the gateway refused as excess."),
+            watch_counters,
             shed_warning_times: Arc::default(),
             gauges: gauges.map(|gauge| (gauge, 0)),
             publish_at: Duration::ZERO,
@@ -93,6 +110,10 @@ impl ShardMetrics {
             self.disconnections.with_label_values(&[reason]).inc_by(count);
         }
         counts.shed_counts.into_iter().for_each(|(share, count)| self.record_shed_calls(share, count));
+        let updates = &counts.watch_counts;
+        let watch_counts =
+            [updates.whole_count, updates.patch_count, updates.behind_count, counts.overloaded_watch_count];
+        self.watch_counters.iter().zip(watch_counts).for_each(|(counter, count)| counter.inc_by(count));
         let values = [
             sizes.connection_count,
             sizes.stalled_count,
@@ -102,6 +123,8 @@ impl ShardMetrics {
             sizes.request_bytes,
             sizes.outbox_bytes,
             sizes.room_buffer_bytes,
+            sizes.watch_count,
+            sizes.watch_result_bytes,
         ];
         for ((gauge, share), value) in self.gauges.iter_mut().zip(values) {
             gauge.add(value as i64 - std::mem::replace(share, value as i64));

@@ -1,5 +1,6 @@
 //! The HTTP endpoints. `docs/http.md` specifies them for users.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
 use crate::core::DisconnectReason;
-use crate::core::{EventStreamRequest, SessionStep};
+use crate::core::{EventStreamRequest, SessionStep, WatchStreamRequest, WatchedQuery};
 use crate::fingerprint::compute_fingerprint;
 use crate::input_pool::InputPool;
 use crate::query_string::EventStreamQuery;
@@ -40,6 +41,7 @@ use crate::verifier::MAX_ACTIVATION_DELAY;
 use crate::{GatewayConfig, OriginPattern, TokenVerifier, cors, sse};
 
 const CALL_PATH_PREFIX: &str = "/v1/call/";
+const WATCH_PATH_PREFIX: &str = "/v1/watch/";
 /// Each check takes one of a shard's admin links, which scrapes must not exhaust.
 const MAX_REVOCATION_CHECKS: usize = 8;
 /// Shorter than a scraper's timeout, so that a gateway without a node still reports its public metrics.
@@ -153,7 +155,10 @@ impl Router {
             }
             (&Method::GET, "/v1/log") => self.read_log(&request, client).await.map(Routed::Response),
             (&Method::GET, "/v1/ws") => accept_websocket(&request, client),
-            (&Method::GET, "/v1/events") => self.accept_event_stream(&request, client).await,
+            (&Method::GET, "/v1/events") => self.accept_stream(&request, client, parse_event_request).await,
+            (&Method::GET, path) if path.starts_with(WATCH_PATH_PREFIX) => {
+                self.accept_stream(&request, client, parse_watch_request).await
+            }
             (&Method::GET | &Method::HEAD, "/v1/status") => {
                 let status = self.read_status(request.headers(), client).await;
                 let body = serde_json::to_vec(&status).expect("a status has only JSON types");
@@ -179,7 +184,7 @@ impl Router {
             _ => Err(CallError::system(
                 SystemCode::NotFound,
                 "no such method and path; the endpoints are POST /v1/call/NAME, POST /v1/admin, \
-                 and GET /v1/events, /v1/log, /v1/ws, /v1/status, /metrics, /console/, /console/session, /healthz and /readyz",
+                 and GET /v1/events, /v1/watch/NAME, /v1/log, /v1/ws, /v1/status, /metrics, /console/, /console/session, /healthz and /readyz",
             )),
         };
         result.unwrap_or_else(|error| Routed::Response(create_error_response(add_random_retry_hint(error))))
@@ -297,10 +302,7 @@ impl Router {
         let admission =
             self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Call);
         admission.map_err(refuse_attempt)?;
-        let name =
-            percent_encoding::percent_decode_str(&head.uri.path()[CALL_PATH_PREFIX.len()..]).decode_utf8();
-        let name = name.map_err(|_| create_malformed_error("the procedure name is not UTF-8"))?;
-        validate_procedure_name(&name)?;
+        let name = parse_procedure_name(&head.uri.path()[CALL_PATH_PREFIX.len()..])?;
         let call_id = match get_header(&head.headers, "Idempotency-Key")? {
             Some(key) => {
                 validate_idempotency_key(key)?;
@@ -328,11 +330,7 @@ impl Router {
         }
         check_age(&head.headers, arrived_ms, input_age).map_err(refuse_attempt)?;
         let is_admin = auth.is_admin();
-        let payload = match body.bytes.trim_ascii() {
-            [] => Payload::EMPTY_OBJECT,
-            text => Payload::from_json(text)
-                .map_err(|error| create_malformed_error(format!("cannot read the body as JSON: {error}")))?,
-        };
+        let payload = parse_arguments("the body", &body.bytes)?;
         drop(body);
         let fingerprint = compute_fingerprint(&call_id, &name, &payload);
         let arguments = Arguments { payload, dialect: Dialect::Json };
@@ -400,48 +398,88 @@ impl Router {
         Ok(self.exporter.create_response(&status, &auth))
     }
 
-    async fn accept_event_stream(
+    /// Accepts a request for Server-Sent Events, whose other parts `parse_request` reads.
+    async fn accept_stream(
         &self,
         request: &Request<&mut IncomingBody>,
         client: Client,
+        parse_request: impl FnOnce(
+            &Request<&mut IncomingBody>,
+            EventStreamQuery<'_>,
+            Identity,
+        ) -> Result<Handover, CallError>,
     ) -> Result<Routed, CallError> {
-        let EventStreamQuery { rooms, after, access_token, marks_record_ends } =
-            EventStreamQuery::parse(request.uri().query().unwrap_or_default());
+        let query = EventStreamQuery::parse(request.uri().query().unwrap_or_default());
         let create_retry_response = |reason| {
             Routed::Response(sse::create_retry_response(reason, rand::random_range(sse::RETRY_RANGE_MS)))
         };
-        let identity = match self.authenticate(client, request.headers(), access_token.as_deref()).await {
+        let identity = match self.authenticate(client, request.headers(), query.access_token.as_deref()).await
+        {
             Ok(identity) => identity,
             Err(error) => {
                 return DisconnectReason::from_token_error(&error).map(create_retry_response).ok_or(error);
             }
         };
-        if rooms.is_empty() {
-            return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
-        }
-        validate_rooms(&rooms)?;
-        let after = match parse_cursor("Last-Event-ID", get_header(request.headers(), "Last-Event-ID")?)? {
-            Some(cursor) => Some(cursor),
-            None => parse_cursor("after", after.as_deref())?,
-        };
-        let count = || {
-            self.rate_limits.count_request(
-                read_unix_time_ms(),
-                &identity.auth,
-                client.address,
-                RequestClass::Join,
-            )
-        };
+        let auth = Arc::clone(&identity.auth);
+        let handover = parse_request(request, query, identity)?;
+        let count =
+            || self.rate_limits.count_request(read_unix_time_ms(), &auth, client.address, RequestClass::Join);
         if client.is_spare || count().is_err() {
             return Ok(create_retry_response(DisconnectReason::Overloaded));
         }
-        Ok(Routed::Handover(Handover::EventStream(EventStreamRequest {
-            identity,
-            rooms,
-            after,
-            marks_record_ends,
-            is_chunked: request.version() > Version::HTTP_10,
-        })))
+        Ok(Routed::Handover(handover))
+    }
+}
+
+fn parse_event_request(
+    request: &Request<&mut IncomingBody>,
+    EventStreamQuery { rooms, after, marks_record_ends, .. }: EventStreamQuery<'_>,
+    identity: Identity,
+) -> Result<Handover, CallError> {
+    if rooms.is_empty() {
+        return Err(create_malformed_error("name at least one room, as in /v1/events?room=zone:42"));
+    }
+    validate_rooms(&rooms)?;
+    let after = match parse_cursor("Last-Event-ID", get_header(request.headers(), "Last-Event-ID")?)? {
+        Some(cursor) => Some(cursor),
+        None => parse_cursor("after", after.as_deref())?,
+    };
+    let is_chunked = request.version() > Version::HTTP_10;
+    Ok(Handover::EventStream(EventStreamRequest { identity, rooms, after, marks_record_ends, is_chunked }))
+}
+
+fn parse_watch_request(
+    request: &Request<&mut IncomingBody>,
+    query: EventStreamQuery<'_>,
+    identity: Identity,
+) -> Result<Handover, CallError> {
+    let name = parse_procedure_name(&request.uri().path()[WATCH_PATH_PREFIX.len()..])?.into();
+    // `query` has U+FFFD in place of such bytes, which would be other arguments.
+    if percent_encoding::percent_decode_str(request.uri().query().unwrap_or_default()).decode_utf8().is_err()
+    {
+        return Err(create_malformed_error("the query string is not UTF-8"));
+    }
+    let payload = parse_arguments("the parameter args", query.arguments.unwrap_or_default().as_bytes())?;
+    let query = WatchedQuery { name, arguments: Arguments { payload, dialect: Dialect::Json }, after: None };
+    Ok(Handover::WatchStream(WatchStreamRequest {
+        identity,
+        query,
+        is_chunked: request.version() > Version::HTTP_10,
+    }))
+}
+
+fn parse_procedure_name(path_segment: &str) -> Result<Cow<'_, str>, CallError> {
+    let name = percent_encoding::percent_decode_str(path_segment).decode_utf8();
+    let name = name.map_err(|_| create_malformed_error("the procedure name is not UTF-8"))?;
+    validate_procedure_name(&name).map(|()| name)
+}
+
+/// Parses the JSON `text` of the request's part `part_name`. An empty one stands for `{}`.
+fn parse_arguments(part_name: &str, text: &[u8]) -> Result<Payload, CallError> {
+    match text.trim_ascii() {
+        [] => Ok(Payload::EMPTY_OBJECT),
+        text => Payload::from_json(text)
+            .map_err(|error| create_malformed_error(format!("cannot read {part_name} as JSON: {error}"))),
     }
 }
 

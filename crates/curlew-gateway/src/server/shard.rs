@@ -251,12 +251,14 @@ impl Shard {
     fn add_connection(&mut self, now: Duration, connection: NewConnection) {
         let NewConnection { socket: mut stream, permit, handover, early_input } = connection;
         // An event stream's client sends nothing, so only unacknowledged heartbeats show that it is gone.
-        let user_timeout = matches!(handover, Handover::EventStream(_)).then(|| 2 * self.heartbeat_interval);
+        let user_timeout = matches!(handover, Handover::EventStream(_) | Handover::WatchStream(_))
+            .then(|| 2 * self.heartbeat_interval);
         let id = match handover {
             Handover::WebSocket { handshake_response, address } => {
                 self.core.open_websocket(now, address, &handshake_response)
             }
             Handover::EventStream(request) => self.core.open_event_stream(now, request),
+            Handover::WatchStream(request) => self.core.open_watch_stream(now, request),
         };
         let token = Token(id.data().as_ffi() as usize);
         if let Err(error) = stream.register(self.poll.registry(), token, user_timeout) {

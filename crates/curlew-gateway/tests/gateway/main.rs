@@ -21,3 +21,4 @@ mod simulation;
 mod slow_clock;
 mod tls;
 mod tokens;
+mod watches;

@@ -21,6 +21,8 @@ use curlew_types::{
 };
 use serde_json::{Value, json};
 
+use crate::watches::model::NodeWatches;
+
 const CLUSTER_SIZE: usize = 3;
 /// Small, so that streams and pages often end inside a record.
 pub const MAX_EVENTS_PER_MESSAGE: usize = 50;
@@ -116,7 +118,7 @@ impl Cluster {
         self.revocations.push(Revocation { subject: subject.into(), time_ms, seq });
     }
 
-    fn check_revocation(&self, auth: &Auth) -> Result<(), CallError> {
+    pub fn check_revocation(&self, auth: &Auth) -> Result<(), CallError> {
         auth.check_revocation(|subject| {
             Some(self.revocations.iter().rfind(|revocation| *revocation.subject == *subject)?.time_ms)
         })
@@ -155,6 +157,11 @@ impl Cluster {
     pub fn iterate_events(&self, start: Position, end: Position) -> impl Iterator<Item = &Event> {
         let events = self.records.iter().skip(start.seq.0.saturating_sub(1) as usize).flatten();
         events.skip_while(move |event| event.position <= start).take_while(move |event| event.position <= end)
+    }
+
+    /// Returns the events of `room` through record `seq`, newest first.
+    pub fn iterate_last_events(&self, room: &str, seq: Seq) -> impl Iterator<Item = &Event> {
+        self.records[..seq.0 as usize].iter().rev().flatten().filter(move |event| *event.room == *room)
     }
 
     fn read_page(
@@ -224,7 +231,7 @@ impl Cluster {
     }
 }
 
-fn check_access(auth: &Auth, room: &str) -> Result<(), CallError> {
+pub fn check_access(auth: &Auth, room: &str) -> Result<(), CallError> {
     if room == "missing" {
         Err(CallError::system(SystemCode::UnknownRoom, "no such room"))
     } else if room.starts_with("private") && !auth.roles.iter().any(|role| role == "member") {
@@ -239,6 +246,7 @@ pub struct NodeLink {
     pub node: usize,
     pub rooms: BTreeSet<RoomAddress>,
     pub frontier: Option<Cursor>,
+    pub watches: NodeWatches,
     has_stream_request: bool,
     unacknowledged_bytes: u64,
     /// The requests that wait for the node, each with the record that it must apply first.
@@ -254,6 +262,7 @@ impl NodeLink {
             node: if let LinkTarget::Remote(address) = target { address.parse().unwrap() } else { 0 },
             rooms: BTreeSet::new(),
             frontier: None,
+            watches: NodeWatches::default(),
             has_stream_request: false,
             unacknowledged_bytes: 0,
             waiting: Vec::new(),
@@ -275,7 +284,8 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
-            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) | LinkRequest::Watch(_) => {}
+            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
+            LinkRequest::Watch(request) => self.watches.handle_request(cluster, request),
             LinkRequest::Probe { id } => {
                 self.responses
                     .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });
@@ -382,6 +392,10 @@ impl NodeLink {
             let is_due = |(_, seq): &mut (LinkRequest, Seq)| !is_busy && *seq <= version.position.seq;
             for (request, _) in self.waiting.extract_if(.., is_due).collect::<Vec<_>>() {
                 self.answer_request(cluster, request, version);
+            }
+            if should_stream {
+                let responses = self.watches.poll_responses(cluster, now, version);
+                self.responses.extend(responses.into_iter().map(LinkResponse::Watch));
             }
             let should_stream = should_stream && self.unacknowledged_bytes < STREAM_WINDOW_BYTES;
             if let Some(frontier) =

@@ -45,7 +45,7 @@ fn act_as_client(simulation: &mut Simulation) {
     }
 }
 
-fn inject_fault(simulation: &mut Simulation, can_expire_history: bool) {
+pub fn inject_fault(simulation: &mut Simulation, can_expire_history: bool) {
     let last_seq = simulation.cluster.get_last_seq();
     let node = &mut simulation.cluster.nodes[simulation.rng.random_range(0..3)];
     match simulation.rng.random_range(0..16) {

@@ -49,6 +49,7 @@ pub(super) struct Answer {
     pub frame: Option<(ConnectionId, u64)>,
     pub result: CallResult,
     pub cursor: Option<Cursor>,
+    pub is_query: bool,
     /// The mean delay to suggest, if the shard itself has refused the call as excess.
     pub retry_after_ms: Option<u32>,
 }
@@ -509,7 +510,8 @@ impl CallTable {
             );
             CallError::system(SystemCode::OutcomeUnknown, message)
         });
-        self.answers.push_back(Answer { id, frame: pending.frame, result, cursor, retry_after_ms });
+        let is_query = matches!(pending.call.mode, CallMode::Query { .. });
+        self.answers.push_back(Answer { id, frame: pending.frame, result, cursor, is_query, retry_after_ms });
     }
 }
 
