@@ -10,6 +10,7 @@ mod replication;
 mod schemas;
 mod script;
 mod storage;
+mod tabular;
 mod values;
 
 /// The check of one decoder.
@@ -50,6 +51,7 @@ macro_rules! list_oracles {
             wal: storage::check_wal, storage::create_wal_seeds;
             checkpoint: storage::check_checkpoint, storage::create_checkpoint_seeds;
             javascript_value: script::check_value_conversion, values::create_msgpack_seeds;
+            tabular: tabular::check_file, tabular::create_file_seeds;
             source_map: script::check_source_map, script::create_source_map_seeds;
         }
     };

@@ -1,12 +1,14 @@
 //! The built-in mutation that writes imported rows, with the checks of `ctx.db.insert` and `upsert`.
 
+use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::admin::{Binary, IMPORT_PROCEDURE, ImportArguments, RequiredRow};
+use curlew_protocol::admin::{Binary, IMPORT_PROCEDURE, ImportArguments, ImportCheck, RequiredRow};
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{MissingTarget, Overlay, Transaction, Version};
 use curlew_types::limits::MAX_CALL_DURATION_MS;
-use curlew_types::msgpack::Reader;
+use curlew_types::msgpack::{Reader, list_fields, write_array_len, write_fields};
 use curlew_types::{Access, Auth, CallError, CallResult, Catalog, Payload, SystemCode, TableId, TableSchema};
 
 /// The time limit in the check of a call that can be split. The rest of a call's limit is a margin for its commit.
@@ -23,25 +25,27 @@ pub(crate) fn find_table<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Tab
 /// Runs [`IMPORT_PROCEDURE`] for a caller who must be an admin.
 pub(crate) fn run_import(transaction: &mut Transaction<'_>, auth: &Auth, arguments: &Payload) -> CallResult {
     let _ = Access::Admin.check(auth, IMPORT_PROCEDURE)?;
-    for ReplacingRow { row_index, table, key } in write_rows(transaction, arguments)? {
+    for ReplacingRow { row_index, table, key, .. } in write_rows(transaction, arguments)? {
         transaction.check_unique_fields(table, &key).map_err(|error| attach_row_index(error, row_index))?;
     }
     Ok(Payload::NULL)
 }
 
-/// Runs an import's call, with its `publish` functions, on an overlay that is then dropped. Returns the rows that the
-/// import's other calls may write: missing rows of `tables` that it refers to, and rows whose unique fields it takes.
+/// Runs an import's call, with its `publish` functions, on an overlay that is then dropped.
+/// The import's other calls may write missing rows of `tables` that it refers to, and rows whose unique fields it takes.
 pub(crate) fn check_import(
     interpreter: &mut Interpreter,
     version: Version,
     arguments: &Payload,
     tables: &[TableId],
     is_divisible: bool,
-) -> Result<Vec<RequiredRow>, CallError> {
-    let (mut overlay, mut required_rows) = (Overlay::new(version.clone()), Vec::new());
+) -> Result<ImportCheck, CallError> {
+    let mut overlay = Overlay::new(version.clone());
     let mut transaction = overlay.begin(version.time_ms());
-    for ReplacingRow { row_index, table, key } in write_rows(&mut transaction, arguments)? {
-        required_rows.extend(transaction.list_displaced_rows(&version, table, &key).into_iter().map(
+    let mut check = ImportCheck::default();
+    for ReplacingRow { row_index, table, key, is_partial } in write_rows(&mut transaction, arguments)? {
+        let schema = version.catalog().get_table_by_id(table).expect("a row was written to the table");
+        check.required_rows.extend(transaction.list_displaced_rows(&version, table, &key).into_iter().map(
             |(index, key)| RequiredRow {
                 row_index,
                 table,
@@ -49,6 +53,18 @@ pub(crate) fn check_import(
                 unique_index: Some(index),
             },
         ));
+        if !schema.referrers.is_empty() && version.get_rows(table).get(&key).is_some() {
+            check.stored_row_indexes.push(row_index);
+        }
+        for index in schema.indexes.iter().filter(|index| is_partial && index.is_unique) {
+            let row = transaction.get(table, &schema.key_to_payload(&key).0)?.expect("the row was written");
+            let mut index_key = Vec::new();
+            let layout = schema.write_index_key(index, row, &mut index_key).ok();
+            if let Some(layout) = layout.filter(|layout| !layout.has_null) {
+                index_key.truncate(layout.fields_length);
+                check.unique_keys.push((row_index, index.id, Binary(index_key.into())));
+            }
+        }
     }
     for MissingTarget { row_index, table, key, description } in transaction.list_missing_targets() {
         if !tables.contains(&table) {
@@ -58,14 +74,19 @@ pub(crate) fn check_import(
             ));
         }
         transaction.defer_target(table, &key);
-        required_rows.push(RequiredRow { row_index, table, key: Binary(key.into()), unique_index: None });
+        check.required_rows.push(RequiredRow {
+            row_index,
+            table,
+            key: Binary(key.into()),
+            unique_index: None,
+        });
     }
     // A `publish` function has neither a caller nor random numbers.
     let context = CallContext { auth: &Auth::ANONYMOUS, random_seed: [0; 32] };
     let time_limit = if is_divisible { DIVISIBLE_CALL_TIME_LIMIT } else { Duration::MAX };
     let (result, _) = interpreter
         .run_with_time_limit(time_limit, |interpreter| interpreter.publish_rows(&mut transaction, &context));
-    result.map(|_| required_rows)
+    result.map(|_| check)
 }
 
 /// A row whose unique fields are checked after the call's last row, so that rows can exchange them.
@@ -73,6 +94,8 @@ struct ReplacingRow {
     row_index: usize,
     table: TableId,
     key: Vec<u8>,
+    /// Whether it lacks fields that a stored row would supply.
+    is_partial: bool,
 }
 
 fn attach_row_index(error: CallError, row_index: usize) -> CallError {
@@ -89,15 +112,8 @@ fn write_rows(
             format!("the import's arguments are invalid: {error}"),
         )
     };
-    let ImportArguments {
-        replace,
-        tables,
-        deferred_targets,
-        reserved_serials,
-        initial_serials,
-        table_ids,
-        column_ids,
-    } = arguments.to_value().map_err(convert_error)?;
+    let ImportArguments { replace, tables, reserved_serials, initial_serials, table_ids, column_ids } =
+        arguments.to_value().map_err(convert_error)?;
     for (name, id) in &table_ids {
         if find_table(transaction.catalog(), name)?.id != *id {
             let message = format!("a deploy has replaced the table {name:?} since the import began");
@@ -117,8 +133,9 @@ fn write_rows(
         transaction.reserve_serials(find_table(transaction.catalog(), name)?.id, *serial)?;
     }
     let (mut row_index, mut replacing_rows) = (0, Vec::new());
+    let catalog = Arc::clone(transaction.catalog());
     for (name, rows) in &tables {
-        let (schema, mut reader) = (find_table(transaction.catalog(), name)?, Reader::new(rows));
+        let (schema, mut reader) = (find_table(&catalog, name)?, Reader::new(rows));
         let (table, has_unique_index) = (schema.id, schema.indexes.iter().any(|index| index.is_unique));
         let initial_serial =
             initial_serials.iter().find(|(id, _)| *id == table).map_or(i64::MAX, |(_, serial)| *serial);
@@ -126,18 +143,52 @@ fn write_rows(
             let object = reader.skip_value().map_err(convert_error)?;
             let result = match replace {
                 false => transaction.insert(table, object).map(drop),
-                true => transaction.upsert_unchecked(table, object, initial_serial).map(|key| {
-                    replacing_rows.extend(has_unique_index.then_some(ReplacingRow { row_index, table, key }))
+                true => merge_stored_fields(transaction, schema, object).and_then(|merged| {
+                    let key = transaction.upsert_unchecked(
+                        table,
+                        merged.as_deref().unwrap_or(object),
+                        initial_serial,
+                    )?;
+                    let row = ReplacingRow { row_index, table, key, is_partial: merged.is_some() };
+                    replacing_rows.extend((has_unique_index || !schema.referrers.is_empty()).then_some(row));
+                    Ok(())
                 }),
             };
             result.map_err(|error| attach_row_index(error, row_index))?;
             row_index += 1;
         }
     }
-    for (table, key) in &deferred_targets {
-        transaction.defer_target(*table, key);
-    }
     Ok(replacing_rows)
+}
+
+/// Returns `object` with the stored row's values, if there is one, for the fields that it lacks. Returns `None` if it
+/// has every field, or no primary key.
+fn merge_stored_fields(
+    transaction: &mut Transaction<'_>,
+    schema: &TableSchema,
+    object: &[u8],
+) -> Result<Option<Vec<u8>>, CallError> {
+    let Some(given_fields) = list_fields(object).filter(|fields| fields.len() < schema.columns().count())
+    else {
+        return Ok(None);
+    };
+    let find_value = |name: &str| given_fields.iter().find(|field| field.0 == name).map(|field| field.1);
+    let mut key = Vec::new();
+    if schema.has_tuple_key() {
+        write_array_len(&mut key, schema.primary_key().len() as u32);
+    }
+    for &id in schema.primary_key() {
+        let Some(value) = find_value(&schema.get_column(id).name) else { return Ok(None) };
+        key.extend_from_slice(value);
+    }
+    let stored_fields = transaction.get(schema.id, &key)?.into_iter().flat_map(|row| schema.read_fields(row));
+    let kept_fields = stored_fields
+        .map(|(column, value)| (&*column.name, value))
+        .filter(|(name, _)| find_value(name).is_none());
+    let fields = given_fields.iter().map(|&(name, value)| (name, Cow::from(value))).chain(kept_fields);
+    let mut merged = Vec::new();
+    write_fields(&mut merged, fields.collect());
+    Ok(Some(merged))
 }
 
 #[cfg(test)]

@@ -142,7 +142,7 @@ pub enum TableRequest {
     },
     /// Unpins the version. Responds `{}`.
     Close(BulkSessionId),
-    /// Runs [`IMPORT_PROCEDURE`] after a read barrier, and discards its writes. Responds a list of [`RequiredRow`].
+    /// Runs [`IMPORT_PROCEDURE`] after a read barrier, and discards its writes. Responds an [`ImportCheck`].
     CheckImport {
         /// [`ImportArguments`], as MessagePack.
         arguments: Binary,
@@ -188,6 +188,18 @@ pub struct RowPage {
     pub next_key: Option<Binary>,
 }
 
+/// The response to [`TableRequest::CheckImport`]: what the caller needs to check its calls against each other.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ImportCheck {
+    /// What the import's other calls must write.
+    pub required_rows: Vec<RequiredRow>,
+    /// For each row that lacks a field which a stored row could supply: its index, each unique index, and its key there.
+    pub unique_keys: Vec<(usize, IndexId, Binary)>,
+    /// The ascending indexes of the rows that replace a stored row of a referenced table.
+    pub stored_row_indexes: Vec<usize>,
+}
+
 /// A row that the import must write no later than a checked call commits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -205,13 +217,10 @@ pub struct RequiredRow {
 /// The arguments of [`IMPORT_PROCEDURE`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ImportArguments {
-    /// Whether a row replaces an existing one with its primary key, instead of being refused.
+    /// Whether a row's fields replace those of an existing row with its primary key, instead of being refused.
     pub replace: bool,
     /// Each table's name, and its rows as consecutive MessagePack objects. A table may appear several times.
     pub tables: Vec<(String, Bytes)>,
-    /// The tables and encoded primary keys of rows that later calls write, and that this call may refer to.
-    /// Only a cycle of references that is too large for one call needs them.
-    pub deferred_targets: Vec<(TableId, Bytes)>,
     /// Table names, each with the highest serial key that later calls write. Assigned keys continue above it.
     #[serde(default)]
     pub reserved_serials: Vec<(String, i64)>,

@@ -2,11 +2,13 @@
 //! integers, UTF-8 strings, string map keys, and one extension type for `bigint`.
 
 mod deserializer;
+mod fields;
 mod reader;
 mod serializer;
 mod writer;
 
 pub use deserializer::from_slice;
+pub use fields::{list_fields, write_fields};
 pub use reader::{Reader, Token, validate_value, validate_value_at_depth};
 pub use serializer::append_value;
 pub(crate) use writer::write_utf8;

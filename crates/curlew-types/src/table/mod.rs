@@ -145,6 +145,11 @@ impl TableSchema {
         self.columns.get(index).unwrap_or_else(|| &self.staged_columns[index - self.columns.len()])
     }
 
+    /// Returns whether a caller gives the primary key as an array.
+    pub fn has_tuple_key(&self) -> bool {
+        self.has_tuple_key
+    }
+
     /// Returns the primary key's columns.
     pub fn primary_key(&self) -> &[ColumnId] {
         &self.primary_key

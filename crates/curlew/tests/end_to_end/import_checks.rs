@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_client::{Client, ClientOptions, Endpoints, HttpClient, TokenSource};
 use curlew_protocol::admin::{
-    AdminRequest, Binary, IMPORT_PROCEDURE, ImportArguments, RequiredRow, TableRequest,
+    AdminRequest, Binary, IMPORT_PROCEDURE, ImportArguments, ImportCheck, TableRequest,
 };
 use curlew_types::Payload;
 use serde_json::{Value, json};
@@ -32,13 +32,12 @@ pub fn parse_lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-/// Imports `text` with `--replace`, asserts that `table` then holds exactly its rows, and returns the notices.
+/// Imports `text` with `--replace`, and asserts that `table` then holds exactly its rows.
 #[track_caller]
-fn replace_table(importer: &Importer, table: &str, text: &str) -> String {
+fn replace_table(importer: &Importer, table: &str, text: &str) {
     let output = importer.create_import(table, "rows.jsonl", text).arg("--replace").output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert!(parse_lines(&importer.export_table(table)) == parse_lines(text));
-    String::from_utf8(output.stderr).unwrap()
 }
 
 #[test]
@@ -50,10 +49,10 @@ fn a_node_without_a_majority_checks_no_import() {
     let request =
         AdminRequest::Table(TableRequest::CheckImport { arguments, tables: Vec::new(), is_divisible: false });
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(client.send_admin::<Vec<RequiredRow>>(&request)).unwrap();
+    runtime.block_on(client.send_admin::<ImportCheck>(&request)).unwrap();
     importer.cluster.nodes_mut()[1].kill().unwrap();
     let client = client.with_timeout(Duration::from_secs(1));
-    runtime.block_on(client.send_admin::<Vec<RequiredRow>>(&request)).unwrap_err();
+    runtime.block_on(client.send_admin::<ImportCheck>(&request)).unwrap_err();
 }
 
 #[test]
@@ -76,14 +75,20 @@ fn batches_are_split_until_their_events_fit_in_a_record() {
     type GetPartner = fn(u32) -> Option<u32>;
     let partner_functions: [(GetPartner, bool); 3] =
         [(|_| None, false), (|id| Some(1201 - id), false), (|id| Some(id % 1200 + 1), true)];
-    for (get_partner, is_cycle_split) in partner_functions {
+    for (get_partner, is_cycle_too_large) in partner_functions {
         let importer = Importer::start_with_source(PUBLISHED_TABLE);
         // The second import also removes each row from its rooms.
         for name in ["a", "b"] {
             let create_row =
                 |id| json!({ "id": id, "name": name, "zoneCount": 9, "partner": get_partner(id) });
-            let notices = replace_table(&importer, "couriers", &format_lines(1200, create_row));
-            assert_eq!(notices.contains("form cycles"), is_cycle_split && name == "a", "{notices}");
+            let text = format_lines(1200, create_row);
+            if is_cycle_too_large && name == "a" {
+                let mut import = importer.create_import("couriers", "rows.jsonl", &text);
+                assert_contains(run_failing(&mut import), "these rows form a cycle");
+                assert_eq!(importer.export_table("couriers"), "");
+                run_successful(import.arg("--ignore-column=partner"));
+            }
+            replace_table(&importer, "couriers", &text);
         }
     }
 }
@@ -119,10 +124,12 @@ fn rows_exchange_unique_fields_in_a_cycle_of_references_that_takes_several_recor
     let format_ring = |get_rank: fn(u32) -> u32| {
         format_lines(4200, |id| json!({ "id": id, "rank": get_rank(id), "next": id % 4200 + 1 }))
     };
+    let mut import = importer.create_import("seats", "rows.jsonl", &format_ring(|id| id));
+    run_successful(import.arg("--ignore-column=next"));
     replace_table(&importer, "seats", &format_ring(|id| id));
     replace_table(&importer, "seats", &format_ring(|id| 4201 - id));
     let mut import = importer.create_import("seats", "rows.jsonl", &format_ring(|id| 4200 - id % 4200));
-    assert_contains(run_failing(import.arg("--replace")), "4200 rows that exchange unique fields in a cycle");
+    assert_contains(run_failing(import.arg("--replace")), "it is one of 4200 rows");
 }
 
 #[test]

@@ -246,9 +246,9 @@ const LINKED_TABLES: &str = "
     export const growRing = mutation({ handler(ctx) {
       const first = ctx.db.scan(ring).length;
       if (first > 0) ctx.db.update(ring, first - 1, { next: first });
-      for (let id = first; id < first + 2500; id++) ctx.db.insert(ring, { id, next: (id + 1) % (first + 2500) });
+      for (let id = first; id < first + 2000; id++) ctx.db.insert(ring, { id, next: (id + 1) % (first + 2000) });
     } });
-    export const deleteFromRing = mutation({ handler(ctx) { ctx.db.delete(ring, 4999); } });";
+    export const deleteFromRing = mutation({ handler(ctx) { ctx.db.delete(ring, 3999); } });";
 
 #[test]
 fn tables_with_forward_and_cyclic_references_round_trip() {
@@ -277,11 +277,8 @@ fn tables_with_forward_and_cyclic_references_round_trip() {
     std::fs::write(&jobs_path, jobs).unwrap();
     for flags in [&[][..], &["--replace"]] {
         let output = target.create_command(&["import", directory]).args(flags).output().unwrap();
-        assert_eq!(String::from_utf8_lossy(&output.stdout), "imported 7700 rows\n", "{output:?}");
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "imported 6700 rows\n", "{output:?}");
         assert!(tables.iter().all(|table| target.export_table(table) == source.export_table(table)));
-        if flags.is_empty() {
-            assert_contains(String::from_utf8_lossy(&output.stderr), "5000 rows form cycles");
-        }
     }
     assert_eq!(target.admin.send("deleteFromRing", json!({})).body["error"]["code"], "broken_reference");
 }

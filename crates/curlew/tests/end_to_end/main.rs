@@ -9,6 +9,7 @@ mod durability;
 mod failures;
 mod foreign_directories;
 mod import_checks;
+mod import_replace;
 mod imports;
 mod local;
 mod monitoring;

@@ -299,15 +299,13 @@ fn a_cycle_within_the_limits_of_a_call_commits_in_one_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cycle of references that passes the limits of a call")]
-fn a_larger_cycle_leaves_no_dangling_reference() {
+fn a_larger_cycle_is_refused_and_imports_in_two_steps() {
     let importer = Importer::start_with_source(PEOPLE_TABLE);
-    let (proxy, mut import) = start_blocked_import(&importer, 4001, |id| Some(id % 4001 + 1));
-    wait_until("the first record commits", || !export_ids(&importer).is_empty());
-    import.stop(Signal::KILL);
-    let rows = parse_lines(&importer.export_table("people"));
-    proxy.release_connections();
-    let ids: BTreeSet<_> = rows.iter().map(|row| row["id"].as_u64()).collect();
-    let dangling_count = rows.iter().filter(|row| !ids.contains(&row["manager"].as_u64())).count();
-    assert_eq!(dangling_count, 0, "known issue: a cycle of references that passes the limits of a call");
+    let text = format_lines(4002, |id| json!({ "id": id, "manager": (id > 1).then_some(id % 4001 + 2) }));
+    let create_import = || importer.create_import("people", "people.jsonl", &text);
+    assert_contains(run_failing(&mut create_import()), "line 2: it is one of 4001 rows");
+    assert_eq!(importer.cluster.run_admin_command(["log"]).unwrap().matches("$import").count(), 0);
+    run_successful(create_import().arg("--ignore-column=manager"));
+    run_successful(create_import().arg("--replace"));
+    assert!(parse_lines(&importer.export_table("people")) == parse_lines(&text));
 }

@@ -1,21 +1,16 @@
-//! Checks rows against the table's schema, and packs them into the arguments of import calls.
+//! Packs checked rows into the arguments of import calls.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Seek, Write};
-use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
-use bytes::Bytes;
+use anyhow::Context;
 use curlew_protocol::admin::ImportArguments;
 use curlew_protocol::codec::{decode_link_message, encode_link_message};
-use curlew_types::msgpack::{self, PendingHeader, Reader};
-use curlew_types::{CallError, Column, Dialect, Payload, TableId, Type};
+use curlew_types::msgpack::Reader;
+use curlew_types::{CallError, Column, Payload};
 use serde::{Deserialize, Serialize};
 
-use super::header::Header;
 use super::inputs::{Inputs, Location};
-use super::keys::{KeyKind, RowKey};
-use super::source::{Chunk, RowText};
 
 /// One call takes the executor about a millisecond, and other calls run in between.
 const MAX_BATCH_ROW_COUNT: usize = 500;
@@ -83,9 +78,7 @@ impl Batch {
         else {
             return Ok(None);
         };
-        let ImportArguments { deferred_targets, .. } = self.arguments.to_value()?;
-        let mut builders = [deferred_targets.clone(), deferred_targets]
-            .map(|deferred_targets| BatchBuilder { deferred_targets, ..BatchBuilder::default() });
+        let mut builders: [BatchBuilder; 2] = Default::default();
         let mut index = 0;
         self.visit_rows(|location, object| {
             let builder = &mut builders[usize::from(index >= split_index)];
@@ -107,7 +100,6 @@ pub struct BatchBuilder {
     tables: Vec<(String, Vec<u8>)>,
     locations: Vec<Location>,
     joined_indexes: Vec<usize>,
-    deferred_targets: Vec<(TableId, Bytes)>,
     size_bytes: usize,
 }
 
@@ -127,11 +119,6 @@ impl BatchBuilder {
         self.joined_indexes.push(self.locations.len());
     }
 
-    pub fn defer_target(&mut self, table: TableId, key: Vec<u8>) {
-        self.size_bytes += key.len();
-        self.deferred_targets.push((table, key.into()));
-    }
-
     /// Returns whether `row_count` more rows belong in this batch.
     pub fn has_capacity(&self, row_count: usize) -> bool {
         self.locations.len() + row_count <= MAX_BATCH_ROW_COUNT && self.size_bytes < TARGET_BATCH_BYTES
@@ -139,7 +126,7 @@ impl BatchBuilder {
 
     /// Returns the batch unless it is empty, and starts the next one.
     pub fn take_batch(&mut self, inputs: &Inputs) -> anyhow::Result<Option<Batch>> {
-        let Self { tables, locations, joined_indexes, deferred_targets, .. } = std::mem::take(self);
+        let Self { tables, locations, joined_indexes, .. } = std::mem::take(self);
         if locations.is_empty() {
             return Ok(None);
         }
@@ -163,124 +150,10 @@ impl BatchBuilder {
                 .collect(),
             column_ids,
             tables,
-            deferred_targets,
             ..Default::default()
         })?;
         Ok(Some(Batch { arguments, locations, joined_indexes }))
     }
-}
-
-#[derive(Default)]
-pub struct EncodedChunk {
-    pub batches: Vec<Batch>,
-    /// The primary and unique keys of the rows, and their references to imported tables.
-    pub keys: Vec<RowKey>,
-    /// The first row that has a serial primary key, and the first that leaves it to be assigned.
-    pub serial_locations: [Option<Location>; 2],
-    /// The highest serial primary key that a row gives.
-    pub highest_serial: Option<i64>,
-}
-
-pub struct BatchEncoder {
-    pub inputs: Arc<Inputs>,
-    pub file_index: usize,
-    pub header: Option<Header>,
-}
-
-#[derive(Default)]
-struct Buffers {
-    object: Vec<u8>,
-    row: Vec<u8>,
-    key: Vec<u8>,
-}
-
-impl BatchEncoder {
-    pub fn encode_chunk(&self, chunk: &Chunk) -> anyhow::Result<EncodedChunk> {
-        let (mut encoded, mut buffers) = (EncodedChunk::default(), Buffers::default());
-        let mut builder = BatchBuilder::default();
-        for (index, (line, text)) in chunk.iter().enumerate() {
-            let location = Location::new(self.file_index, *line);
-            self.encode_row(location, text, &mut buffers, &mut encoded)
-                .with_context(|| format!("line {line}"))?;
-            builder.add_row(&self.inputs, location, &buffers.object);
-            if !builder.has_capacity(1) || index + 1 == chunk.len() {
-                encoded.batches.extend(builder.take_batch(&self.inputs)?);
-            }
-        }
-        Ok(encoded)
-    }
-
-    /// Leaves the checked row in `buffers.object`.
-    fn encode_row(
-        &self,
-        location: Location,
-        text: &RowText,
-        buffers: &mut Buffers,
-        encoded: &mut EncodedChunk,
-    ) -> anyhow::Result<()> {
-        let (schema, Buffers { object, row, key }) = (self.inputs.get_schema(location), buffers);
-        object.clear();
-        row.clear();
-        match text {
-            RowText::Csv(record) => {
-                self.header.as_ref().expect("a CSV file has a header").write_object(record, object)?
-            }
-            RowText::Json(text) => object.extend_from_slice(&parse_json_line(text)?.0),
-        }
-        let mut lacks_serial = false;
-        let assign_placeholder = || {
-            lacks_serial = true;
-            1
-        };
-        schema.encode_row(object, Dialect::Json, assign_placeholder, row)?;
-        if schema.has_serial_key() {
-            encoded.serial_locations[usize::from(lacks_serial)].get_or_insert(location);
-        }
-        key.clear();
-        schema.write_primary_key(row, key)?;
-        if !lacks_serial {
-            encoded.highest_serial = encoded.highest_serial.max(schema.read_serial(row));
-            encoded.keys.push(RowKey::new(KeyKind::Primary, schema.id.0, key, location));
-        }
-        for index in &schema.indexes {
-            key.clear();
-            let layout = schema.write_index_key(index, row, key)?;
-            let has_placeholder = lacks_serial && index.columns.contains(&schema.primary_key()[0]);
-            if index.is_unique && !layout.has_null && !has_placeholder {
-                encoded.keys.push(RowKey::new(
-                    KeyKind::Unique,
-                    index.id.0,
-                    &key[..layout.fields_length],
-                    location,
-                ));
-            }
-        }
-        for reference in schema.references.iter().filter(|reference| self.inputs.has_table(reference.target))
-        {
-            if let Some(key) = schema.read_target_key(reference, row) {
-                encoded.keys.push(RowKey::new(KeyKind::Reference, reference.target.0, &key, location));
-            }
-        }
-        object.clear();
-        let (header, mut field_count) = (PendingHeader::reserve(object), 0);
-        for (column, value) in
-            schema.read_fields(row).filter(|(column, _)| !lacks_serial || column.value_type != Type::Serial)
-        {
-            msgpack::write_str(object, &column.name);
-            object.extend_from_slice(&value);
-            field_count += 1;
-        }
-        header.finish_map(object, field_count);
-        Ok(())
-    }
-}
-
-fn parse_json_line(text: &str) -> anyhow::Result<Payload> {
-    Payload::from_json(text.trim_end()).map_err(|error| {
-        // The parser counts lines within the row.
-        let reason = error.to_string().replace(" at line 1 column ", " at column ");
-        anyhow!("expected one whole JSON object on each line: {reason}")
-    })
 }
 
 /// The checked batches, in a temporary file.

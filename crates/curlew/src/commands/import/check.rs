@@ -6,17 +6,17 @@ use std::sync::Arc;
 
 use anyhow::bail;
 use curlew_client::HttpError;
-use curlew_protocol::admin::{AdminRequest, Binary, RequiredRow, TableRequest};
+use curlew_protocol::admin::{AdminRequest, Binary, ImportCheck, RequiredRow, TableRequest};
+use curlew_tabular::{Observations, RowSource};
 use curlew_types::{CallError, ErrorOutcome, TableId};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::batch::{Batch, BatchEncoder, EncodedChunk, Spool};
+use super::batch::{Batch, Spool};
+use super::encoder::{BatchEncoder, EncodedChunk};
 use super::inputs::{Inputs, Location};
-use super::keys::{KeyChecker, RowKey};
-use super::order::RowOrder;
-use super::source::RowSource;
+use super::keys::{KeyChecker, KeyKind, RowKey};
+use super::order::{CYCLE_ADVICE, order_rows};
 use crate::admin_session::AdminSession;
-use crate::output::print_notice;
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
 
@@ -36,6 +36,8 @@ pub struct Checker<'a> {
     /// Each table's first [`EncodedChunk::serial_locations`].
     serial_locations: BTreeMap<TableId, [Option<Location>; 2]>,
     highest_serials: BTreeMap<String, i64>,
+    /// The sorted [`CheckedBatch::stored_locations`] of all rows.
+    stored_locations: Vec<Location>,
 }
 
 impl<'a> Checker<'a> {
@@ -48,21 +50,26 @@ impl<'a> Checker<'a> {
             key_checker,
             serial_locations: BTreeMap::new(),
             highest_serials: BTreeMap::new(),
+            stored_locations: Vec::new(),
         })
     }
 
-    pub async fn check_file(&mut self, file_index: usize, mut source: RowSource) -> anyhow::Result<()> {
+    pub async fn check_file(
+        &mut self,
+        file_index: usize,
+        mut source: RowSource,
+    ) -> anyhow::Result<Observations> {
         let (inputs, file) = (&self.inputs, &self.inputs.files[file_index]);
-        let session = self.session.filter(|_| file.has_stored_rows || file.schema.is_tracked());
+        let session = self.session.filter(|_| file.needs_node_check());
         let encoder =
-            Arc::new(BatchEncoder { inputs: Arc::clone(inputs), file_index, header: source.get_header() });
+            Arc::new(BatchEncoder::new(Arc::clone(inputs), file_index, source.get_decoder().clone())?);
         let chunks = stream::iter(std::iter::from_fn(|| source.read_chunk().transpose())).map(|chunk| {
             let encoder = Arc::clone(&encoder);
             async move {
                 let mut encoded =
                     tokio::task::spawn_blocking(move || encoder.encode_chunk(&chunk?)).await??;
+                let mut checked = CheckedBatch::default();
                 if let Some(session) = session {
-                    let mut checked = CheckedBatch::default();
                     encoded.batches.reverse();
                     if let Some((batch, error)) =
                         checked.check_batches(session, inputs, &mut encoded.batches).await?
@@ -72,14 +79,16 @@ impl<'a> Checker<'a> {
                     encoded.batches = checked.batches;
                     encoded.keys.extend(checked.keys);
                 }
-                anyhow::Ok(encoded)
+                anyhow::Ok((encoded, checked.stored_locations))
             }
         });
         let mut chunks = pin!(chunks.buffered(PARALLEL_CHUNK_COUNT));
         let first_locations = self.serial_locations.entry(file.schema.id).or_default();
-        while let Some(EncodedChunk { batches, keys, serial_locations, highest_serial }) =
-            chunks.try_next().await?
-        {
+        let mut file_observations = Observations::default();
+        while let Some((encoded, stored_locations)) = chunks.try_next().await? {
+            let EncodedChunk { batches, keys, serial_locations, highest_serial, observations } = encoded;
+            file_observations.merge_rows(observations)?;
+            self.stored_locations.extend(stored_locations);
             if let Some(serial) = highest_serial {
                 let highest = self.highest_serials.entry(file.schema.name.to_string()).or_insert(serial);
                 *highest = serial.max(*highest);
@@ -96,66 +105,50 @@ impl<'a> Checker<'a> {
             keys.into_iter().try_for_each(|key| self.key_checker.insert(key))?;
             batches.iter().try_for_each(|batch| self.spool.append(batch))?;
         }
-        Ok(())
+        Ok(file_observations)
     }
 
     /// Checks the keys of all files against each other, and orders the rows.
     pub async fn finish(mut self) -> anyhow::Result<CheckedRows> {
         let (inputs, highest_serials) = (&self.inputs, self.highest_serials);
-        let Some(references) = self.key_checker.check_keys(inputs)? else {
+        let Some(mut references) = self.key_checker.check_keys(inputs)? else {
             return Ok(CheckedRows { spool: self.spool, highest_serials });
         };
-        let mut order = RowOrder::create(&mut self.spool, references)?;
-        loop {
-            let (mut spool, split_row_count) = order.write_batches(inputs, &mut self.spool)?;
-            if let Some(session) = self.session {
-                let Some(checked_spool) =
-                    check_ordered_batches(session, inputs, &mut spool, &mut order).await?
-                else {
-                    continue;
-                };
-                spool = checked_spool;
-            }
-            if split_row_count > 0 {
-                print_notice(format_args!(
-                    "{split_row_count} rows form cycles of references that are too large for one record, so they \
-                     refer to missing rows until the import completes"
-                ));
-            }
-            return Ok(CheckedRows { spool, highest_serials });
+        references.retain(|reference| {
+            reference.is_displacement || self.stored_locations.binary_search(&reference.target).is_err()
+        });
+        let mut spool = order_rows(inputs, &mut self.spool, references)?;
+        if let Some(session) = self.session {
+            spool = check_ordered_batches(session, inputs, &mut spool).await?;
         }
+        Ok(CheckedRows { spool, highest_serials })
     }
 }
 
-/// Returns the batches of `spool`, split until each is within the limits of a call. With `None`, it has split
-/// components of `order`, which must write the batches again.
+/// Returns the batches of `spool`, split until each is within the limits of a call.
 async fn check_ordered_batches(
     session: &AdminSession,
     inputs: &Inputs,
     spool: &mut Spool,
-    order: &mut RowOrder,
-) -> anyhow::Result<Option<Spool>> {
+) -> anyhow::Result<Spool> {
     let checks = stream::iter(spool.read_batches()?).map(|batch| async move {
-        let (mut checked, mut remaining, mut rejections) =
-            (CheckedBatch::default(), vec![batch?], Vec::new());
-        while let Some(rejection) = checked.check_batches(session, inputs, &mut remaining).await? {
-            rejections.push(rejection);
-        }
-        anyhow::Ok((checked.batches, rejections))
-    });
-    let mut checks = pin!(checks.buffered(PARALLEL_CHUNK_COUNT));
-    let (mut checked_spool, mut is_complete) = (Spool::create(true)?, true);
-    while let Some((batches, rejections)) = checks.try_next().await? {
-        for (batch, error) in rejections {
-            if batch.locations.len() == 1 || order.is_split(batch.locations[0]) {
-                bail!(batch.describe_error(&error, inputs));
+        let mut checked = CheckedBatch::default();
+        match checked.check_batches(session, inputs, &mut vec![batch?]).await? {
+            None => Ok(checked.batches),
+            Some((batch, error)) if batch.locations.len() == 1 => bail!(batch.describe_error(&error, inputs)),
+            Some((batch, error)) => {
+                bail!(
+                    "{}; these rows form a cycle, which must commit in one record; {CYCLE_ADVICE}",
+                    batch.describe_error(&error, inputs)
+                )
             }
-            order.split_component(&batch.locations);
-            is_complete = false;
         }
+    });
+    let (mut checks, mut checked_spool) = (pin!(checks.buffered(PARALLEL_CHUNK_COUNT)), Spool::create(true)?);
+    while let Some(batches) = checks.try_next().await? {
         batches.iter().try_for_each(|batch| checked_spool.append(batch))?;
     }
-    Ok(is_complete.then_some(checked_spool))
+    Ok(checked_spool)
 }
 
 /// The parts of a batch that a node has accepted.
@@ -164,6 +157,8 @@ struct CheckedBatch {
     batches: Vec<Batch>,
     /// The keys that other batches must supply.
     keys: Vec<RowKey>,
+    /// The rows that replace a stored row of a referenced table, and so need not commit before their referrers.
+    stored_locations: Vec<Location>,
 }
 
 impl CheckedBatch {
@@ -182,7 +177,7 @@ impl CheckedBatch {
                 tables,
                 is_divisible: batch.is_divisible(),
             };
-            match session.send::<Vec<RequiredRow>>(AdminRequest::Table(request)).await {
+            match session.send::<ImportCheck>(AdminRequest::Table(request)).await {
                 Err(HttpError::Refused(error)) if error.outcome == ErrorOutcome::Rejected => {
                     let Some([first, second]) = batch.split_rows(inputs)? else {
                         return Ok(Some((batch, error)));
@@ -192,7 +187,13 @@ impl CheckedBatch {
                 result => {
                     let convert_row =
                         |row: &RequiredRow| RowKey::from_required_row(row, batch.locations[row.row_index]);
-                    self.keys.extend(result?.iter().map(convert_row));
+                    let ImportCheck { required_rows, unique_keys, stored_row_indexes } = result?;
+                    self.keys.extend(required_rows.iter().map(convert_row));
+                    self.keys.extend(unique_keys.iter().map(|(row_index, index, key)| {
+                        RowKey::new(KeyKind::Unique, index.0, &key.0, batch.locations[*row_index])
+                    }));
+                    self.stored_locations
+                        .extend(stored_row_indexes.iter().map(|&index| batch.locations[index]));
                     self.batches.push(batch);
                 }
             }

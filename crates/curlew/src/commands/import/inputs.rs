@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use curlew_tabular::Format;
 use curlew_types::{TableId, TableSchema};
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
 use serde::{Deserialize, Serialize};
 
-use super::source::Format;
 use crate::admin_session::AdminSession;
 use crate::output::print_notice;
 use crate::table_snapshot::{SnapshotTable, close_snapshot, format_file_stem, open_snapshot};
@@ -40,6 +40,13 @@ pub struct InputFile {
     pub has_stored_rows: bool,
     /// The table's highest serial key when the import began.
     pub initial_serial: i64,
+}
+
+impl InputFile {
+    /// Returns whether stored rows or `publish` may make one of its rows invalid.
+    pub fn needs_node_check(&self) -> bool {
+        self.has_stored_rows || self.schema.is_tracked()
+    }
 }
 
 pub struct Inputs {
@@ -81,6 +88,11 @@ impl Inputs {
         };
         let files: Vec<_> = paths.into_iter().map(create_file).collect::<Result<_, _>>()?;
         Ok(Self { files: sort_by_references(files), replace })
+    }
+
+    /// Returns whether a stored row may supply the required fields that a row of the file lacks.
+    pub fn allows_partial_rows(&self, file_index: usize) -> bool {
+        self.replace && self.files[file_index].has_stored_rows
     }
 
     pub fn get_schema(&self, location: Location) -> &TableSchema {

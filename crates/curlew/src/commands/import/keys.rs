@@ -24,7 +24,7 @@ pub enum KeyKind {
     Primary,
     /// The primary key of a row that this one refers to.
     Reference,
-    /// The same again, if that row is neither stored nor in this row's batch.
+    /// The same, also for a field's default, if that row is neither stored nor in this row's batch.
     RequiredReference,
     /// The primary key of a stored row whose unique fields this row takes.
     Displaced,
@@ -132,10 +132,14 @@ impl KeyChecker {
         let mut references = Vec::new();
         self.visit_groups(|group| {
             let keys = group.iter().filter(|key| {
-                matches!(key.kind, KeyKind::Reference | KeyKind::Displaced)
+                matches!(key.kind, KeyKind::Reference | KeyKind::RequiredReference | KeyKind::Displaced)
                     && group[0].kind == KeyKind::Primary
             });
-            references.extend(keys.map(|key| RowReference {
+            let is_repeated = |key: &RowKey| {
+                key.kind == KeyKind::RequiredReference
+                    && group.binary_search(&RowKey { kind: KeyKind::Reference, ..*key }).is_ok()
+            };
+            references.extend(keys.filter(|key| !is_repeated(key)).map(|key| RowReference {
                 source: key.location,
                 target: group[0].location,
                 is_displacement: key.kind == KeyKind::Displaced,

@@ -3,31 +3,25 @@
 //! The checked batches wait in a temporary file, so each input is read once and may be a pipe.
 
 mod batch;
-mod cell;
 mod check;
 mod commit;
-mod csv;
-mod encoding;
-mod header;
+mod encoder;
 mod inputs;
 mod keys;
 mod order;
 mod report;
-mod source;
 #[cfg(test)]
 mod tests;
-mod time;
 
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use curlew_tabular::{Format, ReadOptions, RowSource};
 
 use self::check::{CheckedRows, Checker};
-use self::header::CsvOptions;
 use self::inputs::Inputs;
-use self::source::{Format, RowSource};
 use crate::admin_session::AdminSession;
 use crate::connection::ConnectionOptions;
 use crate::output::{print_notice, print_result};
@@ -41,11 +35,11 @@ pub struct Options {
     /// The files' format [default: by each file's extension]
     #[arg(long, value_enum)]
     format: Option<Format>,
-    /// Replace existing rows that have the same primary key, instead of refusing the file
+    /// Update existing rows that have the same primary key, instead of refusing the file; fields that the file lacks keep their values
     #[arg(long)]
     replace: bool,
     #[command(flatten)]
-    csv: CsvOptions,
+    read_options: ReadOptions,
     /// Check the files without importing them
     #[arg(long)]
     dry_run: bool,
@@ -59,8 +53,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let inputs = Arc::new(
         Inputs::resolve(&mut session.clone(), &options.sources, options.format, options.replace).await?,
     );
-    let CheckedRows { spool, highest_serials } =
-        check_files(&session, &inputs, &options.csv).await.with_context(|| match &inputs.files[..] {
+    let CheckedRows { spool, highest_serials } = check_files(&session, &inputs, &options.read_options)
+        .await
+        .with_context(|| match &inputs.files[..] {
             [file] => format!("nothing was imported from {}", file.path.display()),
             _ => "nothing was imported".into(),
         })?;
@@ -76,19 +71,27 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 async fn check_files(
     session: &AdminSession,
     inputs: &Arc<Inputs>,
-    csv: &CsvOptions,
+    options: &ReadOptions,
 ) -> anyhow::Result<CheckedRows> {
     let mut checker = Checker::create(Arc::clone(inputs), Some(session))?;
     for (file_index, input) in inputs.files.iter().enumerate() {
         let check_file = async {
             let file = File::open(&input.path).context("cannot open the file")?;
             let bar = create_byte_bar("checking", file.metadata()?.len());
-            let csv = csv.select_for_table(&input.schema, inputs.files.iter().map(|file| &file.schema));
-            let source = RowSource::open(bar.wrap_read(file), input.format, &input.schema, &csv)?;
-            if let Some(notice) = source.describe_skipped_lines() {
-                bar.suspend(|| print_notice(format_args!("{}: {notice}", input.path.display())));
-            }
-            checker.check_file(file_index, source).await
+            let options =
+                options.select_for_table(&input.schema, inputs.files.iter().map(|file| &file.schema));
+            let source = RowSource::open(
+                bar.wrap_read(file),
+                input.format,
+                &input.schema,
+                options,
+                inputs.allows_partial_rows(file_index),
+            )?;
+            let print_file_notice =
+                |notice| bar.suspend(|| print_notice(format_args!("{}: {notice}", input.path.display())));
+            source.describe_skipped_lines().into_iter().for_each(print_file_notice);
+            checker.check_file(file_index, source).await?.list_notices().for_each(print_file_notice);
+            anyhow::Ok(())
         };
         match check_file.await {
             Err(error) if inputs.files.len() > 1 => {

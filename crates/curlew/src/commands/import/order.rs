@@ -4,13 +4,11 @@
 //! The referenced rows come first, as strongly connected components in topological order, and a component
 //! commits in one batch. The other rows follow in reading order, which assigns their serial keys.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
-use curlew_types::Dialect;
 use curlew_types::limits::MAX_ROWS_WRITTEN_PER_CALL;
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
@@ -21,6 +19,8 @@ use super::keys::RowReference;
 
 /// With the rows before it, and in base64, a component of this size fits in one request.
 const MAX_COMPONENT_BYTES: u64 = 2_500_000;
+pub const CYCLE_ADVICE: &str = "break the cycle: import the rows with --ignore-column for a nullable reference, or give \
+                                one of them unused unique values, and then import the whole file with --replace";
 
 /// The referenced rows, in a temporary file. A row's index is its node in the graph.
 struct TargetRows {
@@ -51,13 +51,13 @@ impl TargetRows {
     }
 
     /// Returns the graph of those `references` whose sources are referenced too.
-    fn create_graph<'a>(&self, references: impl Iterator<Item = &'a RowReference>) -> DiGraph<(), ()> {
+    fn create_graph(&self, references: Vec<RowReference>) -> DiGraph<(), ()> {
         let mut graph = DiGraph::new();
         for _ in &self.locations {
             graph.add_node(());
         }
         graph.extend_with_edges(
-            references.filter_map(|reference| {
+            references.into_iter().filter_map(|reference| {
                 self.find_node(reference.source).zip(self.find_node(reference.target))
             }),
         );
@@ -90,108 +90,52 @@ impl BatchWriter<'_> {
     fn end_batch(&mut self) -> anyhow::Result<()> {
         self.builder.take_batch(self.inputs)?.map_or(Ok(()), |batch| self.spool.append(&batch))
     }
+}
 
-    /// Permits the current batch to refer to the row `object`, which a later batch may hold.
-    fn defer_target(&mut self, (location, object): (Location, Vec<u8>)) -> anyhow::Result<()> {
-        let (schema, mut row, mut key) = (self.inputs.get_schema(location), Vec::new(), Vec::new());
-        schema.encode_row(&object, Dialect::Native, || unreachable!("a target has its key"), &mut row)?;
-        schema.write_primary_key(&row, &mut key)?;
-        self.builder.defer_target(schema.id, key);
+/// Returns the rows of `spool` in new batches. `references` holds all references that constrain their order.
+pub fn order_rows(
+    inputs: &Inputs,
+    spool: &mut Spool,
+    references: Vec<RowReference>,
+) -> anyhow::Result<Spool> {
+    let mut locations: Vec<Location> = references.iter().map(|reference| reference.target).collect();
+    locations.sort_unstable();
+    locations.dedup();
+    locations.shrink_to_fit();
+    let targets = TargetRows::collect(spool, locations)?;
+    let graph = targets.create_graph(references);
+    let mut writer = BatchWriter { inputs, builder: BatchBuilder::default(), spool: Spool::create(true)? };
+    // Unlike `tarjan_scc`, it does not recurse, so a long chain of references needs no stack.
+    for mut component in kosaraju_scc(&graph) {
+        component.sort_unstable();
+        let row_count = component.len();
+        let size_bytes: u64 = component.iter().map(|node| targets.get_size_bytes(*node)).sum();
+        ensure!(
+            row_count == 1 || (row_count <= MAX_ROWS_WRITTEN_PER_CALL && size_bytes <= MAX_COMPONENT_BYTES),
+            "{}: it is one of {row_count} rows, with {size_bytes} bytes, that refer to each other or exchange unique \
+             fields in a cycle, but one record holds {MAX_ROWS_WRITTEN_PER_CALL} rows and {MAX_COMPONENT_BYTES} bytes; \
+             {CYCLE_ADVICE}",
+            inputs.describe_location(targets.locations[component[0].index()]),
+        );
+        writer.reserve_rows(row_count)?;
+        for (index, node) in component.into_iter().enumerate() {
+            if index > 0 {
+                writer.builder.join_next_row();
+            }
+            let (location, object) = targets.read_row(node)?;
+            writer.builder.add_row(inputs, location, &object);
+        }
+    }
+    writer.end_batch()?;
+    visit_rows(spool, |location, object| {
+        if targets.find_node(location).is_none() {
+            writer.reserve_rows(1)?;
+            writer.builder.add_row(inputs, location, object);
+        }
         Ok(())
-    }
-}
-
-/// The dependencies between the referenced rows.
-pub struct RowOrder {
-    targets: TargetRows,
-    graph: DiGraph<(), ()>,
-    /// The position of each node's component in the topological order of the displacements alone. Rows with equal
-    /// ranks exchange unique fields, so they cannot commit in separate records.
-    displacement_ranks: Vec<u32>,
-    /// Rows whose component has passed a limit of one call.
-    oversized_rows: BTreeSet<Location>,
-}
-
-impl RowOrder {
-    /// `references` holds all references between the rows of `spool`.
-    pub fn create(spool: &mut Spool, references: Vec<RowReference>) -> anyhow::Result<Self> {
-        let mut locations: Vec<Location> = references.iter().map(|reference| reference.target).collect();
-        locations.sort_unstable();
-        locations.dedup();
-        locations.shrink_to_fit();
-        let targets = TargetRows::collect(spool, locations)?;
-        let displacements =
-            targets.create_graph(references.iter().filter(|reference| reference.is_displacement));
-        let mut displacement_ranks = vec![0; displacements.node_count()];
-        for (rank, component) in (0..).zip(kosaraju_scc(&displacements)) {
-            component.iter().for_each(|node| displacement_ranks[node.index()] = rank);
-        }
-        drop(displacements);
-        let graph = targets.create_graph(references.iter());
-        Ok(Self { targets, graph, displacement_ranks, oversized_rows: BTreeSet::new() })
-    }
-
-    /// Makes the next [`Self::write_batches`] spread the component of `locations` over several records.
-    pub fn split_component(&mut self, locations: &[Location]) {
-        self.oversized_rows.extend(locations);
-    }
-
-    /// Returns whether [`Self::split_component`] was called for the row at `location`.
-    pub fn is_split(&self, location: Location) -> bool {
-        self.oversized_rows.contains(&location)
-    }
-
-    fn fits_one_record(&self, nodes: &[NodeIndex]) -> bool {
-        let size_bytes: u64 = nodes.iter().map(|node| self.targets.get_size_bytes(*node)).sum();
-        nodes.len() == 1 || (nodes.len() <= MAX_ROWS_WRITTEN_PER_CALL && size_bytes <= MAX_COMPONENT_BYTES)
-    }
-
-    /// Returns the rows of `spool` in new batches, and the row count of the components that take several records.
-    pub fn write_batches(&self, inputs: &Inputs, spool: &mut Spool) -> anyhow::Result<(Spool, usize)> {
-        let Self { targets, graph, .. } = self;
-        let mut writer =
-            BatchWriter { inputs, builder: BatchBuilder::default(), spool: Spool::create(true)? };
-        let (mut is_written, mut split_row_count) = (vec![false; graph.node_count()], 0);
-        let get_rank = |node: &NodeIndex| self.displacement_ranks[node.index()];
-        // Unlike `tarjan_scc`, it does not recurse, so a long chain of references needs no stack.
-        for mut component in kosaraju_scc(graph) {
-            let is_split = !self.fits_one_record(&component)
-                || component.iter().any(|node| self.is_split(targets.locations[node.index()]));
-            split_row_count += if is_split { component.len() } else { 0 };
-            component.sort_by_key(get_rank);
-            for group in component.chunk_by(|left, right| !is_split || get_rank(left) == get_rank(right)) {
-                ensure!(
-                    self.fits_one_record(group),
-                    "{}: it is one of {} rows that exchange unique fields in a cycle, which is too large for one \
-                     record; import one of them with unused values first",
-                    inputs.describe_location(targets.locations[group[0].index()]),
-                    group.len()
-                );
-                writer.reserve_rows(group.len())?;
-                group.iter().for_each(|node| is_written[node.index()] = true);
-                for (index, &node) in group.iter().enumerate() {
-                    for target in graph.neighbors(node).filter(|target| !is_written[target.index()]) {
-                        writer.defer_target(targets.read_row(target)?)?;
-                    }
-                    if index > 0 {
-                        writer.builder.join_next_row();
-                    }
-                    let (location, object) = targets.read_row(node)?;
-                    writer.builder.add_row(inputs, location, &object);
-                }
-            }
-        }
-        writer.end_batch()?;
-        visit_rows(spool, |location, object| {
-            if targets.find_node(location).is_none() {
-                writer.reserve_rows(1)?;
-                writer.builder.add_row(inputs, location, object);
-            }
-            Ok(())
-        })?;
-        writer.end_batch()?;
-        Ok((writer.spool, split_row_count))
-    }
+    })?;
+    writer.end_batch()?;
+    Ok(writer.spool)
 }
 
 fn visit_rows(

@@ -22,6 +22,10 @@ fn create_schema() -> TableSchema {
         { "name": "rate", "type": "float" }, { "name": "isActive", "type": "bool" },
         { "name": "tags", "type": { "nullable": { "array": "string" } } },
     ]);
+    create_table(fields)
+}
+
+fn create_table(fields: serde_json::Value) -> TableSchema {
     let manifest =
         json!({ "tables": [{ "name": "drivers", "fields": fields, "primaryKey": { "field": "id" } }] });
     let plan = plan_deploy(&Catalog::default(), serde_json::from_value(manifest).unwrap(), &[]).unwrap();
@@ -34,22 +38,26 @@ async fn read_rows(
     format: Format,
     has_decimal_comma: bool,
 ) -> Result<Vec<String>, String> {
-    let options = CsvOptions {
+    let options = ReadOptions {
         decimal_comma: has_decimal_comma,
         ignore_column: vec!["Remarks".into()],
-        ..CsvOptions::default()
+        ..ReadOptions::default()
     };
-    let input = InputFile {
-        path: "drivers".into(),
-        format,
-        schema: create_schema(),
-        has_stored_rows: false,
-        initial_serial: 0,
-    };
+    read_table(create_schema(), file.into(), format, options).await
+}
+
+async fn read_table(
+    schema: TableSchema,
+    file: Vec<u8>,
+    format: Format,
+    options: ReadOptions,
+) -> Result<Vec<String>, String> {
+    let input =
+        InputFile { path: "drivers".into(), format, schema, has_stored_rows: false, initial_serial: 0 };
     let inputs = Arc::new(Inputs { files: vec![input], replace: false });
     let check_file = async {
         let source =
-            RowSource::open(std::io::Cursor::new(file.into()), format, &inputs.files[0].schema, &options)?;
+            RowSource::open(std::io::Cursor::new(file), format, &inputs.files[0].schema, options, false)?;
         let mut checker = Checker::create(Arc::clone(&inputs), None)?;
         checker.check_file(0, source).await?;
         checker.finish().await
@@ -183,15 +191,120 @@ async fn empty_cells_and_blank_lines_do_not_hide_rows_in_a_quoted_cell() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a cell's last line looks like a row")]
 async fn a_multiline_cell_before_empty_columns_is_imported() {
-    let text = "id\trate\tisActive\tdriverName\t\t\t\n1\t1\t1\t\"Ann\nLee\"\t\t\t\n";
-    match read_rows(text, Format::Csv, false).await {
-        Err(error) if error.contains("could be a row") => {
-            panic!("known issue: a cell's last line looks like a row")
-        }
-        result => assert_eq!(result.unwrap().len(), 1),
+    let text = "id\tvalue\t\t\t\n1\t\"Ann\nLee\"\t\t\t\n";
+    assert!(read_values(json!("string"), text, &[]).await.contains("--escapes quotes"));
+    assert_eq!(read_values(json!("string"), text, &["--escapes=quotes"]).await, r#"["Ann\nLee"]"#);
+}
+
+/// Reads `text` into a table of `id` and `value`, and returns the values as a JSON array, or the error.
+async fn read_values(value_type: serde_json::Value, text: &str, flags: &[&str]) -> String {
+    use clap::{Args, FromArgMatches};
+    let matches =
+        ReadOptions::augment_args(clap::Command::new("import").no_binary_name(true)).get_matches_from(flags);
+    let schema =
+        create_table(json!([{ "name": "id", "type": "serial" }, { "name": "value", "type": value_type }]));
+    let rows =
+        read_table(schema, text.into(), Format::Csv, ReadOptions::from_arg_matches(&matches).unwrap()).await;
+    let parse_value = |row: &String| serde_json::from_str::<serde_json::Value>(row).unwrap()["value"].take();
+    rows.map_or_else(
+        |error| error,
+        |rows| serde_json::Value::from_iter(rows.iter().map(parse_value)).to_string(),
+    )
+}
+
+/// Each case is the type of `value`, the file, the flags, and the values or the start of the error.
+async fn check_cases(cases: &[(&serde_json::Value, &str, &[&str], &str)]) {
+    for &(value_type, text, flags, expected) in cases {
+        let actual = read_values(value_type.clone(), text, flags).await;
+        assert!(actual.starts_with(expected), "{text:?} with {flags:?}: expected {expected}, got {actual}");
     }
+}
+
+#[tokio::test]
+async fn null_the_empty_string_and_the_default_are_told_apart_or_refused() {
+    let [string, nullable, number] =
+        [json!("string"), json!({ "nullable": "string" }), json!({ "nullable": "float" })];
+    let [defaulted, both] =
+        [&string, &nullable].map(|inner| json!({ "default": { "type": inner, "value": "kg" } }));
+    let empty_cells = "id,value\n1,\n2,\"\"";
+    check_cases(&[
+        (&string, empty_cells, &[], r#"["",""]"#),
+        (&nullable, empty_cells, &[], r#"[null,""]"#),
+        (&nullable, empty_cells, &["--null=NA"], r#"["",""]"#),
+        (&defaulted, empty_cells, &[], r#"["kg",""]"#),
+        (&defaulted, empty_cells, &["--null="], r#"["",""]"#),
+        (&both, empty_cells, &[], "line 2: value: an empty cell may be null or the field's default"),
+        (&both, empty_cells, &["--null="], r#"[null,""]"#),
+        (&both, empty_cells, &["--default="], r#"["kg",""]"#),
+        (&nullable, "value\n\"\"\n\n \n", &["--null="], r#"["",null," "]"#),
+        (&string, "value\nNA\nNULL", &[], r#"["NA","NULL"]"#),
+        (
+            &string,
+            "value\nNA",
+            &["--null=NA"],
+            "line 2: value: NA stands for null, but the field is not nullable",
+        ),
+        (
+            &nullable,
+            "value\n\"NULL\"\nNULL",
+            &[],
+            "line 3: value: NULL may be null or text; pass --null 'NULL'",
+        ),
+        (&nullable, "value\n\"NULL\"\nNULL\nNA", &["--null=NULL"], r#"["NULL",null,"NA"]"#),
+        (&nullable, "\"value\"\nNA\n\"NA\"", &[], r#"[null,"NA"]"#),
+        (&nullable, "\"value\"\nNA\nZA", &[], "line 2: NA may be null or text"),
+        (&number, "value\nNA\nNULL\n\\N\n<NA>", &[], "[null,null,null,null]"),
+        (&number, "value\nNaN", &[], "line 2: value: expected a number"),
+        (&number, "value\nNaN", &["--null=NaN"], "[null]"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_null_marker_makes_other_cells_of_its_file_ambiguous() {
+    let rows: String = (3..50_000).map(|id| format!("{id},Ann,1,1,[]\n")).collect();
+    for (name, expected) in
+        [("", "line 2: an empty cell may be the empty string"), ("a\\\\b", "line 2: a backslash")]
+    {
+        let text = format!("id,driverName,rate,isActive,tags\n1,{name},1,1,[]\n{rows}");
+        let fields = json!([{ "name": "id", "type": "int" }, { "name": "driverName", "type": { "nullable": "string" } },
+            { "name": "rate", "type": "int" }, { "name": "isActive", "type": "bool" }, { "name": "tags", "type": "json" }]);
+        let read_text = |text: String| {
+            read_table(create_table(fields.clone()), text.into(), Format::Csv, ReadOptions::default())
+        };
+        read_text(text.clone()).await.unwrap();
+        let error = read_text(text + "2,Bob,1,1,\\N").await.unwrap_err();
+        assert!(error.starts_with(expected) && error.contains("line 50000 writes null as \\N"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn row_names_numbers_bytes_and_escapes_are_exact_or_refused() {
+    let [string, int, bytes] = ["string", "int", "bytes"].map(|name| json!(name));
+    let [list, grid] = [json!({ "array": "string" }), json!({ "array": { "array": "int" } })];
+    check_cases(&[
+        (&int, ",id,value\n0,1,7", &[], "[7]"),
+        (&int, ",id,value\nMazda,1,7", &[], "line 2: column 1 has the value \"Mazda\", but no heading"),
+        (&int, ",value\n1,7", &[], "line 2: column 1 has the value \"1\", but no heading"),
+        (&int, ",value\n1,7", &["--ignore-column="], "[7]"),
+        (&string, "\"id\"\n\"Mazda\",1", &["--row-names=value"], r#"["Mazda"]"#),
+        (&int, "value\n1e+05\n-1.2e+07", &[], "[100000,-12000000]"),
+        (&int, "value\n1.23457E+11", &[], "line 2: value: expected a 64-bit integer"),
+        (&int, "value\n1.23456789012346e+15", &[], "line 2: value: expected a 64-bit integer"),
+        (&int, "value\n1e-05", &[], "line 2: value: expected a 64-bit integer"),
+        (&bytes, "value\nAP8=\n\\x00ff\n0x00FF\nb'\\x00\\xff'", &[], r#"["AP8=","AP8=","AP8=","AP8="]"#),
+        (&bytes, "value\n0x27", &[], "line 2: value: \"0x27\" may be base64"),
+        (&grid, "value\n\"{{1,2},{3,4}}\"", &[], "[[[1,2],[3,4]]]"),
+        (&list, "value\n{{a}}", &[], "line 2: value: expected"),
+        (&list, "value\n{'a': 1}", &[], "line 2: value: expected"),
+        (&string, "id\tvalue\n1\tC:\\new", &[], "line 2: value: a backslash may be an escape or text"),
+        (&string, "id\tvalue\n1\tC:\\new", &["--escapes=quotes"], r#"["C:\\new"]"#),
+        (&string, "id\tvalue\n1\ta\r\n", &["--escapes=backslashes"], r#"["a\r"]"#),
+        (&string, "id\tvalue\r\n1\ta\r\n2\tb", &["--escapes=backslashes"], r#"["a","b"]"#),
+        (&string, "id\tvalue\n1\ta\\", &["--escapes=backslashes"], "line 2: the file ends in"),
+    ])
+    .await;
 }
 
 #[tokio::test]

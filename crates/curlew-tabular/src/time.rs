@@ -5,10 +5,10 @@ use curlew_types::find_time_zone;
 use jiff::fmt::temporal::{Pieces, PiecesOffset, TimeZoneAnnotationKind};
 use jiff::tz::TimeZone;
 
-use super::cell::quote_cell;
+use crate::cell::quote_cell;
 
-/// Returns the Unix milliseconds of the ISO 8601 `text`. `time_zone` applies unless it has a UTC offset or a zone.
-pub fn parse_time_ms(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result<i64> {
+/// Returns the Unix nanoseconds of the ISO 8601 `text`. `time_zone` applies unless it has a UTC offset or a zone.
+pub fn parse_time_ns(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result<i128> {
     let quoted = || quote_cell(text);
     // Spreadsheets write the hours before 10 with one digit.
     let padded = match text.split_once(' ') {
@@ -49,8 +49,7 @@ pub fn parse_time_ms(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result
             )
         })?
     };
-    ensure!(timestamp.subsec_nanosecond() % 1_000_000 == 0, "{} has a fraction of a millisecond", quoted());
-    Ok(timestamp.as_millisecond())
+    Ok(timestamp.as_nanosecond())
 }
 
 #[cfg(test)]
@@ -71,9 +70,10 @@ mod tests {
             ("2029-12-31T19:00[America/New_York]", 1_893_456_000_000),
             ("2029-12-31T19:00-05:00[America/New_York]", 1_893_456_000_000),
             ("2030-01-01T05:00[+05:00]", 1_893_456_000_000),
+            ("1900-01-01 05:21:10+05:21:10", -2_208_988_800_000),
             ("1969-12-31T23:59:59.999Z", -1),
         ] {
-            assert_eq!(parse_time_ms(text, Some(&berlin)).unwrap(), expected_ms, "{text}");
+            assert_eq!(parse_time_ns(text, Some(&berlin)).unwrap(), expected_ms * 1_000_000, "{text}");
         }
         for (text, time_zone, expected) in [
             ("2030-01-01 01:00", None, "pass --time-zone"),
@@ -86,9 +86,8 @@ mod tests {
             ("2030-01-01T09:30+01:00[America/New_York]", None, "is not that of its time zone"),
             ("2030-01-01T09:30[Mars/Olympus]", Some(&berlin), "Mars/Olympus"),
             ("2016-12-31T23:59:60Z", None, "leap second"),
-            ("2030-01-01T00:00:00.0001Z", None, "fraction of a millisecond"),
         ] {
-            let error = parse_time_ms(text, time_zone).unwrap_err().to_string();
+            let error = parse_time_ns(text, time_zone).unwrap_err().to_string();
             assert!(error.contains(expected), "{text}: {error}");
         }
     }

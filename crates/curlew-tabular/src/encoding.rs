@@ -7,7 +7,7 @@ use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
 
 const BUFFER_BYTES: usize = 1 << 16;
 const MAX_BYTE_ORDER_MARK_BYTES: u64 = 3;
-/// U+D800 in the form of UTF-8. It stands for invalid UTF-16, and [`decode_text`] refuses it with its line.
+/// U+D800 in the form of UTF-8. It stands for invalid UTF-16, and [`decode_text`] refuses it.
 const LONE_SURROGATE: &[u8] = b"\xed\xa0\x80";
 
 /// Returns the text of `file` without its byte-order mark. Each part of it must pass [`decode_text`].
@@ -23,12 +23,12 @@ pub fn open_text(mut file: impl Read + 'static) -> io::Result<Box<dyn BufRead>> 
     Ok(Box::new(BufReader::new(Utf16Reader { input, decoder, output: Cursor::default() })))
 }
 
-pub fn decode_text(bytes: Vec<u8>, line: u64) -> anyhow::Result<String> {
-    String::from_utf8(bytes).map_err(|error| {
-        if error.as_bytes()[error.utf8_error().valid_up_to()..].starts_with(LONE_SURROGATE) {
-            anyhow!("line {line}: the text has an incomplete UTF-16 character, such as a lone surrogate")
+pub fn decode_text(bytes: &[u8]) -> anyhow::Result<&str> {
+    str::from_utf8(bytes).map_err(|error| {
+        if bytes[error.valid_up_to()..].starts_with(LONE_SURROGATE) {
+            anyhow!("the text has an incomplete UTF-16 character, such as a lone surrogate")
         } else {
-            anyhow!("line {line}: the text is not UTF-8; save the file as UTF-8")
+            anyhow!("the text is not UTF-8; save the file as UTF-8")
         }
     })
 }

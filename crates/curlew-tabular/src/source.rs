@@ -7,22 +7,29 @@ use anyhow::{bail, ensure};
 use curlew_types::TableSchema;
 use curlew_types::limits::MAX_ROW_TEXT_BYTES;
 
-use super::csv::{CsvReader, Record};
-use super::encoding::{decode_text, open_text};
-use super::header::{CsvOptions, Header};
+use crate::csv::CsvReader;
+use crate::encoding::open_text;
+use crate::header::Header;
+use crate::options::ReadOptions;
+use crate::record::Record;
+use crate::row::RowDecoder;
 
 /// The text that one thread encodes at a time.
 const TARGET_CHUNK_BYTES: usize = 1 << 20;
 /// The start of a CSV file, in which its header must be.
 const MAX_HEADER_OFFSET_BYTES: u64 = 256 << 10;
 
+/// The kind of a file.
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {
+    /// Delimited cells
     Csv,
+    /// One JSON object on each line
     Jsonl,
 }
 
 impl Format {
+    /// Returns the format that the extension of `path` names.
     pub fn from_extension(path: &Path) -> anyhow::Result<Self> {
         match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
             Some("csv" | "tsv") => Ok(Self::Csv),
@@ -35,45 +42,66 @@ impl Format {
     }
 }
 
+/// One row, which a [`RowDecoder`] decodes.
 pub enum RowText {
-    Json(String),
+    /// A line.
+    Json(Vec<u8>),
+    /// Its cells.
     Csv(Record),
 }
 
 /// Consecutive rows, each with the line on which it starts.
 pub type Chunk = Vec<(u64, RowText)>;
 
-pub enum RowSource {
+enum RowReader {
     Jsonl { input: Box<dyn BufRead>, line_count: u64 },
-    Csv { reader: Box<CsvReader<Box<dyn BufRead>>>, header: Header },
+    Csv(Box<CsvReader<Box<dyn BufRead>>>),
+}
+
+/// The rows of one file.
+pub struct RowSource {
+    reader: RowReader,
+    decoder: RowDecoder,
 }
 
 impl RowSource {
+    /// Reads `file` through its header. If `allows_partial_rows`, the header needs no field but the primary key's.
     pub fn open(
         file: impl Read + 'static,
         format: Format,
         schema: &TableSchema,
-        csv_options: &CsvOptions,
+        options: ReadOptions,
+        allows_partial_rows: bool,
     ) -> anyhow::Result<Self> {
         let mut input = open_text(file)?;
         if let Format::Jsonl = format {
-            return Ok(Self::Jsonl { input, line_count: 0 });
+            return Ok(Self {
+                reader: RowReader::Jsonl { input, line_count: 0 },
+                decoder: RowDecoder { header: None, options },
+            });
         }
         let mut start = Vec::new();
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut start)?;
-        let header = Header::find(&start, schema, csv_options)?;
+        let header = Header::find(&start, schema, &options)?;
+        if allows_partial_rows {
+            header.check_required_fields(schema.primary_key().iter().map(|id| schema.get_column(*id)))?;
+        } else {
+            header.check_required_fields(schema.columns())?;
+        }
         let input: Box<dyn BufRead> = Box::new(std::io::Cursor::new(start).chain(input));
-        let mut reader = Box::new(CsvReader::new(input, header.delimiter, header.is_padded));
-        while reader.read_record()?.is_some_and(|(line, _)| line < header.line) {}
-        Ok(Self::Csv { reader, header })
+        let mut reader = Box::new(CsvReader::new(input, header.delimiter, header.is_padded, options.escapes));
+        while header.line > 0 && reader.read_record()?.is_some_and(|(line, _)| line < header.line) {}
+        Ok(Self { reader: RowReader::Csv(reader), decoder: RowDecoder { header: Some(header), options } })
     }
 
-    pub fn get_header(&self) -> Option<Header> {
-        if let Self::Csv { header, .. } = self { Some(header.clone()) } else { None }
+    /// Returns the decoder of its rows.
+    pub fn get_decoder(&self) -> &RowDecoder {
+        &self.decoder
     }
 
+    /// Returns a notice if the file has text above its header.
     pub fn describe_skipped_lines(&self) -> Option<String> {
-        let header = self.get_header().filter(|header| header.has_title)?;
+        let header = self.decoder.header.as_ref().filter(|header| header.has_title)?;
         Some(format!("skipping the text above the header in line {}", header.line))
     }
 
@@ -93,11 +121,15 @@ impl RowSource {
     }
 
     fn read_row(&mut self) -> anyhow::Result<Option<(u64, RowText)>> {
-        match self {
-            Self::Csv { reader, .. } => {
-                Ok(reader.read_record()?.map(|(line, record)| (line, RowText::Csv(record))))
-            }
-            Self::Jsonl { input, line_count } => loop {
+        let RowDecoder { header, options } = &self.decoder;
+        match &mut self.reader {
+            RowReader::Csv(reader) => loop {
+                let Some((line, record)) = reader.read_record()? else { return Ok(None) };
+                if !header.as_ref().is_some_and(|header| header.is_spacing(&record, options)) {
+                    return Ok(Some((line, RowText::Csv(record))));
+                }
+            },
+            RowReader::Jsonl { input, line_count } => loop {
                 let mut bytes = Vec::new();
                 if input.take(MAX_ROW_TEXT_BYTES as u64 + 1).read_until(b'\n', &mut bytes)? == 0 {
                     return Ok(None);
@@ -108,7 +140,7 @@ impl RowSource {
                     "line {line_count}: it is longer than {MAX_ROW_TEXT_BYTES} bytes; each row needs its own line"
                 );
                 if !bytes.trim_ascii().is_empty() {
-                    return Ok(Some((*line_count, RowText::Json(decode_text(bytes, *line_count)?))));
+                    return Ok(Some((*line_count, RowText::Json(bytes))));
                 }
             },
         }

@@ -1,0 +1,273 @@
+//! Finds a CSV file's header and delimiter from the table's field names.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use curlew_types::{Column, TableSchema, Type};
+
+use crate::cell::quote_cell;
+use crate::csv::CsvReader;
+use crate::encoding::decode_text;
+use crate::options::ReadOptions;
+use crate::record::Record;
+
+/// The rows that may stand above the header.
+const MAX_TITLE_ROW_COUNT: usize = 30;
+
+#[derive(Clone)]
+pub enum Heading {
+    Field(Column),
+    /// An `int` field whose cells are dates or times.
+    Time(Column),
+    /// Its cells must be empty too.
+    Empty,
+    /// An empty first heading, in a file whose other columns hold the primary key. R and pandas number the rows in it.
+    RowNumbers,
+    Ignored,
+}
+
+impl Heading {
+    pub fn get_column(&self) -> Option<&Column> {
+        if let Self::Field(column) | Self::Time(column) = self { Some(column) } else { None }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Header {
+    pub delimiter: u8,
+    /// Whether one space after a delimiter belongs to the delimiter, in every row of the file.
+    pub is_padded: bool,
+    /// Whether every heading is quoted.
+    pub is_quoted: bool,
+    /// 0 if `--columns` gives the headings.
+    pub line: u64,
+    pub has_title: bool,
+    pub record: Record,
+    pub headings: Vec<Heading>,
+}
+
+/// Returns the delimiters to try. The first one applies to a file with one column.
+fn list_delimiters(options: &ReadOptions) -> [u8; 4] {
+    if options.has_backslash_escapes() { *b"\t,;|" } else { *b",;\t|" }
+}
+
+/// Makes `Driver ID`, `driver_id` and `driverId` equal.
+fn normalize_name(name: &str) -> String {
+    name.chars()
+        .filter(|character| !character.is_whitespace() && !"_-\"".contains(*character))
+        .collect::<String>()
+        .to_lowercase()
+}
+
+/// Returns the field with exactly the name `heading`, or else those that equal it after normalizing.
+pub fn find_columns<'a>(schema: &'a TableSchema, heading: &str) -> Vec<&'a Column> {
+    match schema.columns().find(|column| *column.name == *heading.trim()) {
+        Some(column) => vec![column],
+        None => {
+            let heading = normalize_name(heading);
+            schema
+                .columns()
+                .filter(|column| !heading.is_empty() && normalize_name(&column.name) == heading)
+                .collect()
+        }
+    }
+}
+
+fn list_field_names<'a>(columns: impl IntoIterator<Item = &'a Column>) -> String {
+    columns.into_iter().map(|column| &*column.name).collect::<Vec<_>>().join(", ")
+}
+
+/// Returns whether exactly one space follows the delimiters of `header`, as in a typed file.
+fn is_padded(header: &Record) -> bool {
+    header.padded_count > 0
+        && header.unpadded_count == 0
+        && !header.iter_cells().any(|cell| cell.bytes.starts_with(b"  "))
+}
+
+impl Header {
+    /// The header is the first row of `start` that names the most fields, with any delimiter.
+    pub fn find(start: &[u8], schema: &TableSchema, options: &ReadOptions) -> anyhow::Result<Self> {
+        if !options.columns.is_empty() {
+            return Self::create_from_columns(start, schema, options);
+        }
+        let header = Self::find_with_padding(start, schema, options, false)?;
+        if is_padded(&header.record) {
+            Self::find_with_padding(start, schema, options, true)
+        } else {
+            Ok(header)
+        }
+    }
+
+    /// The delimiter is the only one that gives each of the first rows a cell for each of `--columns`.
+    fn create_from_columns(
+        start: &[u8],
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> anyhow::Result<Self> {
+        let names: Vec<_> = options.columns.iter().map(String::as_str).collect();
+        let count_matching_rows = |delimiter| {
+            let mut reader = CsvReader::new(start, delimiter, false, options.escapes);
+            let records = std::iter::from_fn(|| reader.read_filled_record().ok()?).take(MAX_TITLE_ROW_COUNT);
+            records.take_while(|(_, record)| record.iter_cells().len() == names.len()).count()
+        };
+        let mut candidates =
+            list_delimiters(options).map(|delimiter| (delimiter, count_matching_rows(delimiter)));
+        if names.len() > 1 && !start.is_empty() {
+            candidates.sort_by_key(|&(_, row_count)| Reverse(row_count));
+            ensure!(
+                candidates[0].1 > candidates[1].1,
+                "line 1: expected exactly one delimiter that gives the {} cells of --columns; check --columns and --escapes",
+                names.len()
+            );
+        }
+        let headings = resolve_headings(names, schema, options).context("--columns")?;
+        Ok(Self { delimiter: candidates[0].0, headings, ..Self::default() })
+    }
+
+    fn find_with_padding(
+        start: &[u8],
+        schema: &TableSchema,
+        options: &ReadOptions,
+        is_padded: bool,
+    ) -> anyhow::Result<Self> {
+        let (mut best, mut best_score, mut first_error) = (None, (0, Reverse(0)), None);
+        for delimiter in list_delimiters(options) {
+            let mut reader = CsvReader::new(start, delimiter, is_padded, options.escapes);
+            let read_record =
+                || reader.read_filled_record().map_err(|error| first_error.get_or_insert(error)).ok()?;
+            let records: Vec<_> = std::iter::from_fn(read_record).take(MAX_TITLE_ROW_COUNT + 2).collect();
+            for (index, (line, record)) in records.iter().enumerate().take(MAX_TITLE_ROW_COUNT + 1) {
+                let texts = record.iter_cells().filter_map(|cell| str::from_utf8(cell.bytes).ok());
+                let names = BTreeSet::from_iter(
+                    texts.filter_map(|text| Some(&find_columns(schema, text).first()?.name)),
+                );
+                let score = (names.len(), Reverse(*line));
+                if score > best_score {
+                    (best, best_score) = (Some((delimiter, records.clone(), index)), score);
+                }
+            }
+        }
+        let Some((delimiter, records, index)) = best else {
+            let names = list_field_names(schema.columns());
+            let message = format!(
+                "line 1: the file has no header row that names the fields of {}: {names}; add one, or pass --columns",
+                schema.name
+            );
+            return Err(first_error.map_or(anyhow!(message.clone()), |error| error.context(message)));
+        };
+        let (titles, (line, record)) = (&records[..index], records[index].clone());
+        let min_data_cell_count = record.count_filled_cells().max(3);
+        if let Some((title_line, _)) =
+            titles.iter().find(|(_, title)| title.count_filled_cells() >= min_data_cell_count)
+        {
+            bail!("line {title_line}: it has as many cells as a row, but is above the header in line {line}");
+        }
+        let is_quoted = record.iter_cells().all(|cell| cell.is_literal);
+        let omits_first_heading =
+            is_quoted && records.get(index + 1).is_some_and(|(_, row)| has_row_name(row, &record));
+        let names = omits_first_heading
+            .then_some(Ok(""))
+            .into_iter()
+            .chain(record.iter_cells().map(|cell| decode_text(cell.bytes)));
+        let headings =
+            names.collect::<Result<_, _>>().and_then(|names| resolve_headings(names, schema, options));
+        let headings = headings.with_context(|| format!("line {line}"))?;
+        Ok(Self { delimiter, is_padded, is_quoted, line, has_title: !titles.is_empty(), record, headings })
+    }
+
+    /// Fails unless it names each of `columns` that a row must give.
+    pub fn check_required_fields<'a>(&self, columns: impl Iterator<Item = &'a Column>) -> anyhow::Result<()> {
+        let missing_names = list_field_names(columns.filter(|column| {
+            column.value_type != Type::Serial
+                && column.value_type.get_missing_value().is_none()
+                && !self.headings.iter().any(|heading| heading.get_column() == Some(column))
+        }));
+        ensure!(
+            missing_names.is_empty(),
+            "line {}: the header lacks the required fields {missing_names}",
+            self.line.max(1)
+        );
+        Ok(())
+    }
+
+    /// A row may omit the cells under the empty headings at the header's end.
+    pub fn count_required_cells(&self) -> usize {
+        self.headings
+            .iter()
+            .rposition(|heading| !matches!(heading, Heading::Empty))
+            .map_or(0, |index| index + 1)
+    }
+
+    /// Returns whether `record` only separates rows. A program's export has no such records, and may have rows of nulls.
+    pub fn is_spacing(&self, record: &Record, options: &ReadOptions) -> bool {
+        let is_export = !options.null.is_empty()
+            || options.has_backslash_escapes()
+            || matches!(record.cell_ends[..], [(_, true)]);
+        record.is_blank() && !(is_export && record.cell_ends.len() == self.headings.len())
+    }
+}
+
+/// Returns whether `row` starts with a quoted cell that `header` has no heading for, as R's `write.table` writes it.
+fn has_row_name(row: &Record, header: &Record) -> bool {
+    let cells: Vec<_> = row.iter_cells().collect();
+    cells.len() == header.cell_ends.len() + 1
+        && cells[0].is_literal
+        // An empty last cell may be an extra column. R quotes it, but does not quote numbers.
+        && cells.last().is_some_and(|last| !last.is_blank() || (last.is_literal && cells.iter().any(|cell| !cell.is_literal)))
+}
+
+fn resolve_headings<'a>(
+    mut names: Vec<&'a str>,
+    schema: &TableSchema,
+    options: &'a ReadOptions,
+) -> anyhow::Result<Vec<Heading>> {
+    if let Some(field) = &options.row_names {
+        ensure!(names[0].trim().is_empty(), "--row-names needs a first column without a heading");
+        names[0] = field;
+    }
+    let (mut headings, mut columns) = (Vec::new(), Vec::new());
+    for text in names {
+        let quoted = quote_cell(text.trim());
+        headings.push(match find_columns(schema, text)[..] {
+            _ if options.is_ignored(text) => Heading::Ignored,
+            [] if text.trim().is_empty() => Heading::Empty,
+            [] => bail!(
+                "the heading {quoted} is no field of {}, which has {}; rename it, or pass --ignore-column",
+                schema.name,
+                list_field_names(schema.columns())
+            ),
+            [column] if columns.contains(&column) => bail!("two columns have the heading {quoted}"),
+            [column] if options.time_column.iter().any(|name| find_columns(schema, name) == [column]) => {
+                let is_int = *column.value_type.strip_modifiers().0 == Type::Int;
+                ensure!(
+                    is_int,
+                    "--time-column needs an int field, but {} is {}",
+                    column.name,
+                    column.value_type
+                );
+                columns.push(column);
+                Heading::Time(column.clone())
+            }
+            [column] => {
+                columns.push(column);
+                Heading::Field(column.clone())
+            }
+            ref matches => {
+                bail!(
+                    "the heading {quoted} could be any of the fields {}",
+                    list_field_names(matches.iter().copied())
+                )
+            }
+        });
+    }
+    for name in &options.time_column {
+        let is_heading = matches!(find_columns(schema, name)[..], [column] if columns.contains(&column));
+        ensure!(is_heading, "--time-column {} is none of the file's headings", quote_cell(name));
+    }
+    let has_primary_key = schema.primary_key().iter().all(|id| columns.contains(&schema.get_column(*id)));
+    if has_primary_key && matches!(headings[0], Heading::Empty) {
+        headings[0] = Heading::RowNumbers;
+    }
+    Ok(headings)
+}
