@@ -77,6 +77,8 @@ pub enum Recurrence {
         /// The interval, which is not 0.
         every_ms: u64,
     },
+    /// At the times of [`CronSchedule::find_next_legacy_ms`]. A stored task keeps it until it is replaced.
+    LegacyCron(Box<CronSchedule>),
     /// At the wall-clock times of the schedule.
     Cron(Box<CronSchedule>),
 }
@@ -89,7 +91,7 @@ impl Recurrence {
 
     /// Returns the schedule, if the task recurs by one.
     pub fn get_cron(&self) -> Option<&CronSchedule> {
-        if let Self::Cron(cron) = self { Some(cron) } else { None }
+        if let Self::Cron(cron) | Self::LegacyCron(cron) = self { Some(cron) } else { None }
     }
 }
 
@@ -159,6 +161,7 @@ impl Task {
                 let elapsed_in_interval_ms = time_ms.saturating_sub(self.due_ms) % every_ms;
                 (time_ms - elapsed_in_interval_ms).saturating_add(every_ms)
             }
+            Recurrence::LegacyCron(ref cron) => cron.find_next_legacy_ms(time_ms).ok()?,
             Recurrence::Cron(ref cron) => cron.find_next_ms(time_ms).ok()?,
         };
         Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })

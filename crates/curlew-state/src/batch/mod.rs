@@ -13,8 +13,9 @@ pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, Result
 use crate::encoding::append_encoded;
 use crate::record::{Effect, Origin, Record};
 
-/// Version 4 has the same encoding, without address groups.
-const FORMAT_VERSION: u8 = 5;
+/// Version 5 has the same encoding, without [`Recurrence::Cron`](crate::Recurrence::Cron). Version 4 also lacks
+/// address groups.
+const FORMAT_VERSION: u8 = 6;
 /// Earlier versions have the same encoding. Their batches were applied by the rules of [`ApplyRules::Version3`].
 const MIN_CURRENT_RULES_VERSION: u8 = 4;
 /// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.

@@ -63,12 +63,12 @@ fn unknown_format_versions_are_refused() {
 
 /// The first release reads only version 2, and would take the later effects for damage.
 #[test]
-fn batches_have_version_5_and_earlier_ones_are_still_read() {
+fn batches_have_version_6_and_earlier_ones_are_still_read() {
     let mut overlay = curlew_state::Overlay::new(curlew_state::State::new().publish());
     overlay.commit_time(START_MS);
     let bytes = overlay.take_batch(curlew_state::BatchId { number: 1, ..Default::default() }).unwrap().bytes;
-    assert_eq!(bytes[0], 5);
-    for version in [2, 3, 4] {
+    assert_eq!(bytes[0], 6);
+    for version in [2, 3, 4, 5] {
         let old_bytes = [&[version], &bytes[1..]].concat();
         assert_eq!(Batch::decode(&old_bytes).unwrap(), Batch::decode(&bytes).unwrap());
     }

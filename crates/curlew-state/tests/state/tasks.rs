@@ -1,6 +1,6 @@
 //! Firing, recurrence and retries of tasks.
 
-use curlew_state::{ScanOptions, ScheduleOptions, Task, Transaction};
+use curlew_state::{Overlay, ScanOptions, ScheduleOptions, StateConfig, Task, Transaction};
 use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
 use curlew_types::{CallError, CallResult, Payload, SystemCode};
 use serde_json::json;
@@ -209,4 +209,53 @@ fn invalid_schedules_are_refused() {
         assert_eq!(get_error_code(result), SystemCode::InvalidValue);
     });
     assert_eq!(fixture.overlay.get_next_task_time_ms(), None);
+}
+
+#[test]
+fn a_stored_cron_schedule_keeps_its_day_rule_until_it_is_replaced() {
+    const EXPRESSION: &str = "0 0 */1 * FRI";
+    const DAY_MS: u64 = 86_400_000;
+    let schedule_keyed_task = |fixture: &mut Fixture, expression| {
+        let options = ScheduleOptions { cron: Some(expression), ..KEYED };
+        fixture.execute(|transaction| schedule_task(transaction, options)).unwrap();
+    };
+    let declare_task = |fixture: &mut Fixture, expression| {
+        let mut manifest = create_manifest();
+        manifest["tasks"][0]["args"] = json!({ "object": [] });
+        manifest["tasks"][0]["cron"] = json!({ "expression": expression, "timeZone": "UTC" });
+        fixture.deploy(manifest, &[]).unwrap();
+    };
+    let measure_interval_ms = |fixture: &mut Fixture| {
+        let [first_ms, second_ms] = [(); 2].map(|()| {
+            let offset_ms = fixture.overlay.get_next_task_time_ms().unwrap() - START_MS;
+            fixture.fire_task(offset_ms, return_null).unwrap().0
+        });
+        second_ms - first_ms
+    };
+    for is_declared in [false, true] {
+        let set_schedule = if is_declared { declare_task } else { schedule_keyed_task };
+        let mut fixture = Fixture::new();
+        set_schedule(&mut fixture, EXPRESSION);
+        fixture.apply_all();
+        // Batch format 5 stored a cron schedule as variant 2, which precedes the expression's length.
+        fixture.state = create_state(StateConfig::default());
+        for batch in &mut fixture.batches {
+            batch[0] = 5;
+            if let Some(index) =
+                batch.windows(EXPRESSION.len()).rposition(|bytes| bytes == EXPRESSION.as_bytes())
+            {
+                assert_eq!(std::mem::replace(&mut batch[index - 2], 2), 3);
+            }
+            fixture.state.apply_batch(batch).unwrap();
+        }
+        fixture.state = load_copy(&fixture.state.publish());
+        fixture.overlay = Overlay::new(fixture.state.publish());
+        assert_eq!(measure_interval_ms(&mut fixture), DAY_MS);
+        if is_declared {
+            declare_task(&mut fixture, EXPRESSION);
+            assert_eq!(measure_interval_ms(&mut fixture), DAY_MS);
+        }
+        set_schedule(&mut fixture, if is_declared { "0 0 */1 * 5" } else { EXPRESSION });
+        assert_eq!(measure_interval_ms(&mut fixture), 7 * DAY_MS);
+    }
 }

@@ -56,14 +56,32 @@ impl CronSchedule {
     ///
     /// An expression that lists its times of day occurs once at a time that a clock change repeats,
     /// and at the change for a time that it skips. One with `*` or a step in them follows the clock.
+    ///
+    /// As in Vixie cron, a date must have both the day and the weekday if either field starts with `*`, and
+    /// otherwise one of them.
     pub fn find_next_ms(&self, time_ms: u64) -> Result<u64, ScheduleError> {
+        // The weekday is the last field, and the day is two before it. The parser reads `?` as `*`.
+        let mut day_fields = self.expression.split_whitespace().rev().step_by(2).take(2);
+        self.find_match_ms(time_ms, day_fields.any(|field| field.starts_with(['*', '?'])))
+    }
+
+    /// Like [`Self::find_next_ms`], by the rule of the schedules that were stored before batch format 6. In those, a
+    /// field such as `*/2` counts as a list of its values.
+    pub fn find_next_legacy_ms(&self, time_ms: u64) -> Result<u64, ScheduleError> {
+        self.find_match_ms(time_ms, false)
+    }
+
+    fn find_match_ms(&self, time_ms: u64, requires_both_day_fields: bool) -> Result<u64, ScheduleError> {
         let refuse_expression =
             |reason: String| ScheduleError::InvalidExpression { expression: self.expression.clone(), reason };
         if self.expression.len() > MAX_IDENTIFIER_BYTES {
             return Err(refuse_expression(format!("it is longer than {MAX_IDENTIFIER_BYTES} bytes")));
         }
-        let parser =
-            CronParser::builder().year(Year::Disallowed).fixed_time_rule(FixedTimeRule::NoWildcard).build();
+        let parser = CronParser::builder()
+            .year(Year::Disallowed)
+            .fixed_time_rule(FixedTimeRule::NoWildcard)
+            .dom_and_dow(requires_both_day_fields)
+            .build();
         let cron = parser.parse(&normalize_sunday_ranges(&self.expression)).map_err(|error| {
             let reason = error.to_string();
             refuse_expression(format!(

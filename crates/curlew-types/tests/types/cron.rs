@@ -136,3 +136,47 @@ fn an_expression_that_matches_only_skipped_times_is_refused_promptly() {
         assert!(start.elapsed().as_secs() < 20);
     }
 }
+
+#[test]
+fn a_date_needs_both_day_fields_if_either_starts_with_a_wildcard() {
+    type Field = (&'static str, fn(i8) -> bool);
+    let days: [Field; 9] = [
+        ("*", |_| true),
+        ("*/1", |_| true),
+        ("*/2", |day| day % 2 == 1),
+        ("*/10,5", |day| day % 10 == 1 || day == 5),
+        ("5,*/10", |day| day % 10 == 1 || day == 5),
+        ("*,5", |_| true),
+        ("1-31", |_| true),
+        ("1-31/2", |day| day % 2 == 1),
+        ("1-7", |day| day <= 7),
+    ];
+    let weekdays: [Field; 8] = [
+        ("*", |_| true),
+        ("*/1", |_| true),
+        ("*/2", |weekday| weekday % 2 == 0),
+        ("*/7", |weekday| weekday == 0),
+        ("1,*/3", |weekday| weekday % 3 == 0 || weekday == 1),
+        ("0-7", |_| true),
+        ("1-7/2", |weekday| weekday % 2 == 1 || weekday == 0),
+        ("FRI", |weekday| weekday == 5),
+    ];
+    let start_ms = parse_time_ms("2026-01-01T00:00Z");
+    for ((day, has_day), (weekday, has_weekday)) in
+        days.iter().flat_map(|day| weekdays.map(|weekday| (day, weekday)))
+    {
+        for time_fields in ["0 0", "*/60 0  0"] {
+            let schedule = create_schedule(&format!("{time_fields} {day} *\t{weekday} "), "UTC");
+            let min_match_count = if day.starts_with('*') || weekday.starts_with('*') { 2 } else { 1 };
+            let mut time_ms = start_ms - 1;
+            for (index, date) in (0..365).zip(jiff::civil::date(2026, 1, 1).series(jiff::Span::new().days(1)))
+            {
+                let matches = [has_day(date.day()), has_weekday(date.weekday().to_sunday_zero_offset())];
+                if matches.into_iter().filter(|is_match| *is_match).count() >= min_match_count {
+                    time_ms = schedule.find_next_ms(time_ms).unwrap();
+                    assert_eq!(time_ms, start_ms + index * 86_400_000, "{schedule:?}, expected {date}");
+                }
+            }
+        }
+    }
+}
