@@ -29,7 +29,6 @@ use super::schedule::Priority;
 use super::{ConnectionId, Core};
 use crate::input_pool::Reservation;
 use crate::rate_limits::Caller;
-use crate::sse;
 use crate::validation::{create_malformed_error, validate_room_count};
 use crate::wire::Format;
 
@@ -634,11 +633,7 @@ impl Core {
             {
                 self.send_reply(id, frame_id, Err(error), None);
             }
-            _ if is_event_stream && !is_temporary => {
-                let is_admin = self.connections[id].identity.auth.is_admin();
-                self.append_output(id, Priority::Urgent, |bytes| sse::write_refusal(error, is_admin, bytes));
-                self.begin_closing(id);
-            }
+            _ if is_event_stream && !is_temporary => self.refuse_http_stream(id, error),
             _ => self.close_after_refusal(id, error),
         }
     }

@@ -102,13 +102,16 @@ impl Core {
     pub(in crate::core) fn dispatch_watch_outputs(&mut self) {
         self.watches.handle_timeout(self.now);
         while let Some(output) = self.watches.poll_output() {
+            let (WatchOutput::Wake(id, _)
+            | WatchOutput::Ended(Watcher { connection: id, .. }, _)
+            | WatchOutput::RolledBack(id)) = output;
+            let Some(connection) = self.connections.get_mut(id) else { continue };
             match output {
-                WatchOutput::Wake(id, priority) => {
-                    if let Some(connection) = self.connections.get_mut(id) {
-                        self.flush_queue.push(self.now, id, &mut connection.flush_state, priority);
-                    }
+                WatchOutput::Wake(_, priority) => {
+                    self.flush_queue.push(self.now, id, &mut connection.flush_state, priority)
                 }
                 WatchOutput::Ended(watcher, error) => self.report_ended_watch(watcher, *error),
+                WatchOutput::RolledBack(_) => self.disconnect(id, DisconnectReason::EpochChanged),
             }
         }
     }
@@ -150,6 +153,8 @@ impl Core {
         };
         let frames =
             self.watches.take_frames(self.now, id, recipient, self.outbox_bytes < self.queue_limit_bytes / 2);
+        // A watch that has just ended is not valid at the frames' `seq`, so its notice precedes them.
+        self.dispatch_watch_outputs();
         if !frames.is_empty() {
             self.append_frames(id, Priority::Paced, false, |bytes| bytes.extend_from_slice(&frames));
         }

@@ -218,6 +218,14 @@ impl Evaluations {
         Some(&interval?.result)
     }
 
+    /// Returns the size of the largest result that `binding` has from `min_seq` on.
+    pub fn measure_largest_result(&self, binding: &Binding, min_seq: Seq) -> usize {
+        let intervals = self.by_id.get(&binding.handler).into_iter().flat_map(Evaluation::iterate_intervals);
+        let intervals =
+            intervals.take_while(|interval| interval.through.is_none_or(|through| through >= min_seq));
+        intervals.map(|interval| interval.result.get_value_bytes()).max().unwrap_or(0)
+    }
+
     /// Returns the sequence number from which `binding` is valid until an update says otherwise, if there is one.
     pub fn get_open_start(&self, binding: &Binding) -> Option<Seq> {
         iterate_ids(binding).try_fold(binding.since.position.seq, |start, id| {

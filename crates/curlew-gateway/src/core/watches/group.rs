@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::MAX_WATCHED_BYTES_PER_CONNECTION;
 use curlew_protocol::watch_link::Binding;
 use curlew_types::Seq;
 
@@ -43,6 +44,8 @@ struct Member {
     sent_result: Option<Arc<SharedResult>>,
     /// No later update has a lower sequence number.
     min_seq: Seq,
+    /// The size of the largest result that it has or may get next.
+    result_bytes: usize,
 }
 
 impl Member {
@@ -111,6 +114,8 @@ pub(super) struct Group {
     replied_seqs: Option<RangeInclusive<Seq>>,
     /// Since when the link's cursor has been past `seq`, while the group waits for a watch.
     behind_since: Option<Duration>,
+    /// The sum over the members.
+    result_bytes: usize,
 }
 
 impl Group {
@@ -135,9 +140,35 @@ impl Group {
         indexes.map(|index| (index, &self.members[index]))
     }
 
-    /// Returns the key of each unsettled watch, and whether it has a base for a patch.
-    pub fn iterate_unsettled_keys(&self) -> impl Iterator<Item = (WatchKey, bool)> {
-        self.iterate_unsettled().map(|(_, member)| (member.key, member.sent_result.is_some()))
+    pub fn iterate_unsettled_keys(&self) -> impl Iterator<Item = WatchKey> {
+        self.iterate_unsettled().map(|(_, member)| member.key)
+    }
+
+    /// Measures each unsettled watch's results from its `min_seq` on, and returns the watches that pass the limit.
+    pub fn update_result_sizes(
+        &mut self,
+        measure_results: impl Fn(WatchKey, Seq) -> Option<usize>,
+    ) -> Vec<WatchKey> {
+        let mut oversized_keys = Vec::new();
+        for &frame_id in &self.unsettled_ids {
+            let index = self.find_index(frame_id).expect("an unsettled watch is a member");
+            let member = &mut self.members[index];
+            let Some(result_bytes) = measure_results(member.key, member.min_seq) else { continue };
+            match self.result_bytes - member.result_bytes + result_bytes {
+                total_bytes @ ..=MAX_WATCHED_BYTES_PER_CONNECTION => {
+                    (self.result_bytes, member.result_bytes) = (total_bytes, result_bytes)
+                }
+                _ => oversized_keys.push(member.key),
+            }
+        }
+        oversized_keys
+    }
+
+    /// Returns the size of the results that the next advance would have to send whole.
+    pub fn count_whole_bytes(&self, accepts_patches: bool) -> usize {
+        let members =
+            self.iterate_unsettled().filter(|(_, member)| !accepts_patches || member.sent_result.is_none());
+        members.map(|(_, member)| member.result_bytes).sum()
     }
 
     pub fn add_watch(&mut self, frame_id: u64, key: WatchKey) {
@@ -145,13 +176,17 @@ impl Group {
         // Most connections have one watch.
         self.members.reserve_exact(usize::from(self.members.is_empty()));
         let (status, min_seq) = (Status::Excluded, Seq(0));
-        self.members
-            .insert(index, Member { frame_id, key, status, is_settled: false, sent_result: None, min_seq });
+        self.members.insert(
+            index,
+            Member { frame_id, key, status, is_settled: false, sent_result: None, min_seq, result_bytes: 0 },
+        );
         self.unsettled_ids.push(frame_id);
     }
 
     pub fn remove_watch(&mut self, frame_id: u64) {
-        if self.find_index(frame_id).is_ok_and(|index| !self.members.remove(index).is_settled) {
+        let member = self.members.remove(self.find_index(frame_id).expect("the watch is a member"));
+        self.result_bytes -= member.result_bytes;
+        if !member.is_settled {
             self.unsettled_ids.retain(|&id| id != frame_id);
         }
     }

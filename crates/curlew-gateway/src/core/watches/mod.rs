@@ -30,13 +30,14 @@ use self::evaluations::Evaluations;
 use self::group::{Group, LinkView, WakeConditions};
 pub use self::registrations::WatchedQuery;
 use self::registrations::{Registrations, Watcher};
-use super::ConnectionId;
 use super::batch::BATCH_BYTES;
 use super::schedule::Priority;
+use super::{ConnectionId, DisconnectReason};
 use crate::GatewayConfig;
 use crate::input_pool::Reservation;
 use crate::validation::check_limit;
 
+const MAX_WATCHED_BYTES_PER_CONNECTION: usize = 32 << 20;
 const MAX_LAG: Duration = Duration::from_millis(MAX_WATCH_LAG_MS);
 /// How long a large whole result waits while the outboxes are short of memory.
 const OUTPUT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -52,6 +53,8 @@ enum WatchOutput {
     Wake(ConnectionId, Priority),
     /// Tell the client that its watch has ended.
     Ended(Watcher, Box<CallError>),
+    /// End the connection, whose results may be of records that a rollback has lost.
+    RolledBack(ConnectionId),
 }
 
 /// A connection that has at least one watch.
@@ -252,6 +255,11 @@ impl Watches {
         if !self.evaluations.contains_binding(&binding) {
             return self.end_watch(key, create_eviction_error());
         }
+        if self.registrations.is_rolled_back(key, &binding) {
+            return self
+                .outputs
+                .push_back(WatchOutput::RolledBack(self.registrations.get_watcher(key).connection));
+        }
         self.unsubscribe_watch(key);
         self.registrations.bind_watch(key, binding);
         self.wake_watch(key, Priority::Urgent);
@@ -294,6 +302,9 @@ impl Watches {
         self.check_link_lag(now);
         self.evaluations.remove_old_intervals(now, self.result_limit_bytes);
         self.cache.enforce_limits(now);
+        while let Some(key) = self.registrations.find_expired_key(now) {
+            self.end_watch(key, DisconnectReason::Unreachable.to_error());
+        }
     }
 
     fn check_link_lag(&mut self, now: Duration) {
@@ -365,23 +376,20 @@ impl Watches {
         recipient: Recipient,
         has_capacity: bool,
     ) -> Vec<u8> {
+        self.end_oversized_watches(id);
         let Self { registrations, evaluations, cache, counts, .. } = self;
-        let connection = &mut self.connections[id];
+        let Some(connection) = self.connections.get_mut(id) else { return Vec::new() };
         connection.is_woken = false;
-        let mut whole_bytes = 0;
-        for (key, has_base) in connection.group.iterate_unsettled_keys() {
-            let Some(binding) = registrations.get_binding(key) else { continue };
-            evaluations.set_subscribed(binding, key, true);
-            let needs_whole_result = !has_base || recipient.encoding.is_none();
-            if needs_whole_result && !has_capacity {
-                whole_bytes += evaluations
-                    .find_result(binding, Seq(u64::MAX))
-                    .map_or(0, |result| result.get_size_bytes());
+        for key in connection.group.iterate_unsettled_keys() {
+            if let Some(binding) = registrations.get_binding(key) {
+                evaluations.set_subscribed(binding, key, true);
             }
         }
+        let is_postponed =
+            !has_capacity && connection.group.count_whole_bytes(recipient.encoding.is_some()) > BATCH_BYTES;
         cache.enforce_limits(now);
         let mut writer = FrameWriter::new(cache, counts, recipient, evaluations.get_cursor());
-        let conditions = if whole_bytes > BATCH_BYTES {
+        let conditions = if is_postponed {
             WakeConditions { time: Some(now + OUTPUT_RETRY_DELAY), seq: None }
         } else {
             let link = LinkView { now, registrations, evaluations, is_overdue: self.is_link_overdue };
@@ -390,6 +398,19 @@ impl Watches {
         let output = writer.into_output();
         self.set_wake_conditions(id, conditions);
         output
+    }
+
+    /// Bounds the frames of connection `id`, in which each watch of a shared result has its own copy.
+    fn end_oversized_watches(&mut self, id: ConnectionId) {
+        let measure_results = |key, min_seq| {
+            Some(self.evaluations.measure_largest_result(self.registrations.get_binding(key)?, min_seq))
+        };
+        for key in self.connections[id].group.update_result_sizes(measure_results) {
+            let message = format!(
+                "the results of a connection's watches can have at most {MAX_WATCHED_BYTES_PER_CONNECTION} bytes"
+            );
+            self.end_watch(key, CallError::system(SystemCode::LimitExceeded, message));
+        }
     }
 
     /// Returns the newest cursor at which the last result of the event stream `id` holds, if it watches a query.

@@ -10,6 +10,7 @@ use slotmap::SlotMap;
 
 use super::WatchKey;
 use crate::core::ConnectionId;
+use crate::core::requests::REQUEST_TIMEOUT;
 
 /// A new link gets every watch again. Pacing them lets the shard, and the link's other requests, run in between.
 const STARTS_PER_INTERVAL: usize = 256;
@@ -60,7 +61,8 @@ struct Registration {
     auth: Arc<Auth>,
     query: WatchedQuery,
     state: LinkState,
-    was_bound: bool,
+    /// When it fails, until it is first bound.
+    deadline: Option<Duration>,
     /// The refusals since it was last bound.
     retry_count: u8,
 }
@@ -72,6 +74,7 @@ pub(super) struct Registrations {
     keys_by_id: HashMap<WatchId, WatchKey>,
     last_id: WatchId,
     queued: BTreeSet<(Duration, WatchKey)>,
+    deadlines: BTreeSet<(Duration, WatchKey)>,
     stopped_ids: Vec<WatchId>,
     unacknowledged_bytes: u64,
     /// No watch is sent before this time.
@@ -106,22 +109,35 @@ impl Registrations {
         auth: Arc<Auth>,
         query: WatchedQuery,
     ) -> WatchKey {
-        let state = LinkState::Queued(now);
+        let (state, deadline) = (LinkState::Queued(now), now + REQUEST_TIMEOUT);
         let key = self.by_key.insert(Registration {
             watcher,
             auth,
             query,
             state,
-            was_bound: false,
+            deadline: Some(deadline),
             retry_count: 0,
         });
         self.queued.insert((now, key));
+        self.deadlines.insert((deadline, key));
         key
     }
 
     pub fn remove_watch(&mut self, key: WatchKey) -> WatchedQuery {
         self.stop_watch(key);
+        self.remove_deadline(key);
         self.by_key.remove(key).expect("the watch was just stopped").query
+    }
+
+    fn remove_deadline(&mut self, key: WatchKey) {
+        if let Some(deadline) = self.by_key[key].deadline.take() {
+            self.deadlines.remove(&(deadline, key));
+        }
+    }
+
+    /// Returns a watch that no node has answered in time. The caller must remove it.
+    pub fn find_expired_key(&self, now: Duration) -> Option<WatchKey> {
+        self.deadlines.first().filter(|&&(deadline, _)| now >= deadline).map(|&(_, key)| key)
     }
 
     fn stop_watch(&mut self, key: WatchKey) {
@@ -143,10 +159,16 @@ impl Registrations {
         (self.keys_by_id, self.stopped_ids, self.unacknowledged_bytes) = Default::default();
     }
 
+    /// Returns whether `binding` precedes a cursor that watch `key` had reached, whose record a rollback has thus lost.
+    pub fn is_rolled_back(&self, key: WatchKey, binding: &Binding) -> bool {
+        let Registration { deadline, query, .. } = &self.by_key[key];
+        deadline.is_none() && query.after.is_some_and(|after| binding.since.position < after.position)
+    }
+
     pub fn bind_watch(&mut self, key: WatchKey, binding: Binding) {
-        let registration = &mut self.by_key[key];
-        (registration.state, registration.was_bound, registration.retry_count) =
-            (LinkState::Bound(binding), true, 0);
+        self.remove_deadline(key);
+        let Registration { state, query, retry_count, .. } = &mut self.by_key[key];
+        (*state, query.after, *retry_count) = (LinkState::Bound(binding), None, 0);
     }
 
     pub fn set_auth(&mut self, key: WatchKey, auth: Arc<Auth>) {
@@ -168,7 +190,7 @@ impl Registrations {
     /// Returns the delay after which watch `key` is sent again, or `None` if its client is to get `error`.
     pub fn take_retry_delay(&mut self, key: WatchKey, error: &CallError) -> Option<Duration> {
         let registration = &mut self.by_key[key];
-        let is_moving = registration.was_bound && matches!(registration.state, LinkState::Sent(_));
+        let is_moving = registration.deadline.is_none() && matches!(registration.state, LinkState::Sent(_));
         let is_retried = match error.system_code()? {
             SystemCode::Unavailable => true,
             SystemCode::Overloaded => is_moving,

@@ -39,13 +39,17 @@ impl SharedResult {
     pub fn get_size_bytes(&self) -> usize {
         RESULT_OVERHEAD_BYTES
             + self.patch.as_ref().map_or(0, |(_, patch)| patch.0.len())
-            + match &self.value {
-                Ok(payload) => payload.0.len(),
-                Err(error) => {
-                    let admin_bytes = error.admin_message.as_ref().map_or(0, |message| message.len());
-                    error.message.len() + admin_bytes + error.data.as_ref().map_or(0, |data| data.0.len())
-                }
+            + self.get_value_bytes()
+    }
+
+    pub fn get_value_bytes(&self) -> usize {
+        match &self.value {
+            Ok(payload) => payload.0.len(),
+            Err(error) => {
+                let admin_bytes = error.admin_message.as_ref().map_or(0, |message| message.len());
+                error.message.len() + admin_bytes + error.data.as_ref().map_or(0, |data| data.0.len())
             }
+        }
     }
 }
 

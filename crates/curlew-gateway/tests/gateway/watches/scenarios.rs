@@ -238,6 +238,27 @@ fn a_temporary_refusal_is_retried_a_limited_number_of_times() {
 }
 
 #[test]
+fn a_watch_that_no_node_answers_fails_after_the_request_timeout() {
+    let mut harness = start_watching(&[("a", 0)]);
+    map_rounds(&mut harness, |_| Vec::new());
+    harness.watch_query(0, ListQuery::new("b", 0));
+    assert_eq!(harness.read_transcript(0, 10_000), NO_FRAMES);
+    assert_eq!(harness.read_transcript(0, 2_000), ["unwatched 2 unavailable"]);
+    assert_eq!(harness.count_node_watches(), 1);
+}
+
+#[test]
+fn a_node_that_has_lost_a_watched_record_ends_the_connection() {
+    let mut harness = start_watching(&[("a", 0)]);
+    map_rounds(&mut harness, |mut round| {
+        round.bindings.iter_mut().for_each(|binding| binding.since.position.seq.0 -= 1);
+        vec![WatchResponse::Round(round)]
+    });
+    harness.simulation.cluster.nodes[0].is_down = true;
+    assert_eq!(harness.read_transcript(0, 500), ["unavailable epoch_changed"]);
+}
+
+#[test]
 fn an_invalid_patch_of_a_node_ends_only_its_watch() {
     let mut harness = start_watching(&[("a", 0), ("b", 0)]);
     map_rounds(&mut harness, |mut round| {
@@ -329,6 +350,18 @@ fn watches_past_the_connections_limit_or_the_callers_share_are_refused() {
     harness.watch_query(1, ListQuery::new("a", 0));
     assert_eq!(harness.read_transcript(0, 5), ["unwatched 3 overloaded", "results 0 1:whole 2:whole"]);
     assert_eq!(harness.read_transcript(1, 0), ["results 0 1:whole"]);
+}
+
+#[test]
+fn watches_whose_results_outgrow_the_connections_limit_end_before_the_others_advance() {
+    let mut harness = start_watching(&[("a", 0); 6]);
+    harness.simulation.cluster.commit(&["a"], &json!("x".repeat(7 << 20)));
+    let expected = [
+        "unwatched 5 limit_exceeded",
+        "unwatched 6 limit_exceeded",
+        "results 2 1:patch 2:patch 3:patch 4:patch",
+    ];
+    assert_eq!(harness.read_transcript(0, 5), expected);
 }
 
 #[test]
