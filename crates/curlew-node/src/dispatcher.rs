@@ -15,6 +15,7 @@ use curlew_protocol::link::LinkResponse;
 use curlew_replica::{
     Applier, CheckpointerInput, Driver, ExecutorInput, InspectorInput, LinkId, LinkReceiver,
     LogMaintainerInput, LogWriter, Now, Outbox, Output, Router, RouterInput, SpeculationJob,
+    SubscriptionsInput,
 };
 use curlew_types::NodeName;
 use parking_lot::RwLock;
@@ -65,6 +66,8 @@ impl PendingSteps {
 pub(crate) struct Mailboxes {
     pub executor: Mailbox<ExecutorInput>,
     pub speculation_workers: Mailbox<SpeculationJob>,
+    pub subscriptions: Mailbox<SubscriptionsInput>,
+    pub watch_workers: Mailbox<()>,
     pub log_maintainer: Mailbox<LogMaintainerInput>,
     pub checkpointer: Mailbox<CheckpointerInput>,
     pub inspector: Mailbox<InspectorInput>,
@@ -260,6 +263,8 @@ impl Dispatcher {
                 pending.applier = true;
             }
             Output::QueryWorker => self.poller.wake_thread(),
+            Output::Subscriptions(input) => mailboxes.subscriptions.send(input),
+            Output::WatchWorker => mailboxes.watch_workers.send(()),
             Output::RelayLink(link, address) => {
                 let ends = Arc::clone(self.links.read().get(&link)?);
                 ends.start_relay(self.transport.get()?.get_config().clone(), address);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_gateway::Metrics;
-use curlew_replica::{CallStart, Measurement, Observer, Queue, Stage};
+use curlew_replica::{CallStart, Measurement, Observer, Queue, Stage, WatchCounts};
 use curlew_state::Version;
 use curlew_types::{CallError, Catalog, ErrorSource, Procedure, ProcedureKind, SystemCode};
 use parking_lot::Mutex;
@@ -44,6 +44,9 @@ pub(crate) struct NodeMetrics {
     state_bytes: IntGaugeVec,
     clock_offset: Gauge,
     elections: IntCounter,
+    live_queries: IntGaugeVec,
+    live_query_bytes: IntGauge,
+    live_query_refusals: IntCounter,
     checkpoint_durations: Histogram,
     checkpoint_failures: IntCounter,
     checkpoint_bytes: IntGauge,
@@ -66,7 +69,7 @@ impl NodeMetrics {
         let Metrics { public, application, .. } = shared;
         let run_time_options = Opts::new(
             "curlew_procedure_run_seconds_total",
-            "The time for which the procedure occupied the executor or a query worker.",
+            "The time for which the procedure occupied the executor, a query worker or a watch worker.",
         );
         let calls =
             public.add_counters("curlew_calls_total", &["code"], "The calls that this node answered.");
@@ -125,6 +128,17 @@ impl NodeMetrics {
                 "curlew_clock_offset_seconds",
                 "How far this node's wall clock is ahead of the lower median of the voters' clocks.",
             )),
+            live_queries: public.add_gauges(
+                "curlew_live_queries",
+                "kind",
+                "This node's watches, the evaluations that serve them, and those that are lagging.",
+            ),
+            live_query_bytes: public
+                .add_gauge("curlew_live_query_bytes", "The memory of this node's live queries."),
+            live_query_refusals: public.add_counter(
+                "curlew_live_query_refusals_total",
+                "The watches that a subject's or this node's budget refused or ended.",
+            ),
             elections: public
                 .add_counter("curlew_elections_total", "The elections whose winner this node learned of."),
             checkpoint_durations: public
@@ -158,6 +172,7 @@ impl NodeMetrics {
             apply_durations: get_stage("apply"),
             query_queue_durations: get_stage("query_queue"),
             query_durations: get_stage("query"),
+            live_query_durations: get_stage("live_query"),
             state_bytes: ["live", "pinned", "reserved"]
                 .map(|kind| self.state_bytes.with_label_values(&[kind])),
             queue_durations: get_stage("queue").local(),
@@ -191,6 +206,18 @@ impl NodeMetrics {
         [self.procedure_calls.with_label_values(&[procedure, code]), self.calls.with_label_values(&[code])]
     }
 
+    fn record_watches(&self, counts: WatchCounts) {
+        for (kind, count) in [
+            ("watches", counts.watch_count),
+            ("evaluations", counts.evaluation_count),
+            ("lagging", counts.lagging_count),
+        ] {
+            self.live_queries.with_label_values(&[kind]).set(count as i64);
+        }
+        self.live_query_bytes.set(counts.size_bytes as i64);
+        self.live_query_refusals.inc_by(counts.refused_count - self.live_query_refusals.get());
+    }
+
     fn measure_elapsed_s(&self, since: Duration) -> f64 {
         self.started_at.elapsed().saturating_sub(since).as_secs_f64()
     }
@@ -209,6 +236,7 @@ struct MetricsObserver {
     apply_durations: Histogram,
     query_queue_durations: Histogram,
     query_durations: Histogram,
+    live_query_durations: Histogram,
     state_bytes: [IntGauge; 3],
     queue_durations: LocalHistogram,
     execute_durations: LocalHistogram,
@@ -331,6 +359,11 @@ impl Observer for MetricsObserver {
                     self.get_procedure(id).run_time.inc_by(run_time_s);
                 }
             }
+            Measurement::WatchEvaluated(name, run_time) => {
+                self.live_query_durations.observe(run_time.as_secs_f64());
+                metrics.procedure_run_times.with_label_values(&[name]).inc_by(run_time.as_secs_f64());
+            }
+            Measurement::Watches(counts) => metrics.record_watches(counts),
             Measurement::CallAnswered(call, error) => self.record_answer(call, error),
             Measurement::TaskCommitted(task) => {
                 let result = if task.has_failed { "failed" } else { "ok" };

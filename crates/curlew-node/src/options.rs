@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use curlew_consensus::Timeouts;
 use curlew_gateway::OriginPattern;
-use curlew_replica::{EXTRA_LOG_MEMORY_BYTES, ReplicaConfig};
+use curlew_replica::{EXTRA_LOG_MEMORY_BYTES, MIN_WATCH_WORKER_COUNT, ReplicaConfig};
 use curlew_state::{SizeLimit, StateConfig};
 use curlew_types::NodeName;
 use curlew_types::limits::{DEFAULT_MAX_CALLS_PER_S, DEFAULT_MAX_JOINS_PER_S, MAX_NAME_BYTES};
@@ -183,6 +183,10 @@ impl NodeOptions {
 
     pub(crate) fn get_query_thread_count(&self) -> usize {
         self.query_threads.map_or_else(|| (count_cores() / 2).clamp(2, 16), usize::from)
+    }
+
+    pub(crate) fn get_watch_thread_count(&self) -> usize {
+        (self.get_query_thread_count() / 2).max(MIN_WATCH_WORKER_COUNT)
     }
 
     pub(crate) fn get_speculation_thread_count(&self) -> usize {

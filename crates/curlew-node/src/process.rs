@@ -32,7 +32,7 @@ use crate::shared_machine::spawn_shared_machine;
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
-use crate::workers::{spawn_inspector, spawn_workers};
+use crate::workers::{spawn_inspector, spawn_subscriptions, spawn_workers};
 use crate::{GatewayOptions, NodeOptions};
 
 /// A gateway's pools get the process's memory divided by these. A node needs most of it for its data.
@@ -128,10 +128,14 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     start_crash_reporter(&options.data_dir, &dispatcher)?;
     if let Some(memory_bytes) = options.read_memory_bytes() {
         // The executor has an interpreter too, and there is one more query worker than the option says.
-        let interpreter_count = options.get_query_thread_count() + options.get_speculation_thread_count() + 2;
+        let interpreter_count = options.get_query_thread_count()
+            + options.get_speculation_thread_count()
+            + options.get_watch_thread_count()
+            + 2;
         curlew_script::limit_call_memory(memory_bytes, interpreter_count);
     }
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
+    spawn_subscriptions(&dispatcher, &config, options.get_watch_thread_count());
     let (reserve_owner, memory_bytes) = (Arc::clone(&dispatcher), options.read_memory_bytes().unwrap_or(0));
     spawn_thread("heap-reserve", move || reserve_owner.heap_reserve.run_thread(memory_bytes));
     let connector = NodeConnector {

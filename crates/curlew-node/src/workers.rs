@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use curlew_replica::{
-    Executor, Inspector, LogGate, QueryWorker, SharedInterpreter, SpeculationConfig, SpeculationWorker,
+    Executor, Inspector, LogGate, QueryWorker, ReplicaConfig, SharedInterpreter, SpeculationConfig,
+    SpeculationWorker, StateMachine, Subscriptions, WatchQueue, WatchWorker,
 };
 use curlew_script::{
     Host, Interpreter, LogLevel, mark_executor_thread, mark_query_thread, read_running_time,
@@ -15,7 +16,7 @@ use curlew_script::{
 use curlew_types::parallel::RunParallel;
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_thread};
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_machine, spawn_thread};
 
 /// One step can take a call's whole time limit. The next must take all that arrived meanwhile, or the
 /// mailbox would grow without bound, and a change of permit would wait behind it.
@@ -61,6 +62,31 @@ pub(crate) fn spawn_workers(
     }
 }
 
+/// Starts the subscription machine and its `worker_count` workers.
+pub(crate) fn spawn_subscriptions(dispatcher: &Arc<Dispatcher>, config: &ReplicaConfig, worker_count: usize) {
+    let queue = WatchQueue::new(worker_count);
+    let machine = Subscriptions::new(config, dispatcher.receiver.clone(), queue.clone());
+    spawn_machine("subscriptions", machine, |mailboxes| &mailboxes.subscriptions, dispatcher);
+    for queue in std::iter::repeat_n(queue, worker_count) {
+        spawn_worker("watch-worker", dispatcher, move |dispatcher| {
+            mark_query_thread();
+            let interpreter = create_interpreter(Some(PreciseClock::start()), None);
+            let mut worker =
+                WatchWorker::new(queue, dispatcher.receiver.clone(), interpreter, rand::random());
+            let (mailbox, mut outbox) = (&dispatcher.mailboxes.watch_workers, dispatcher.create_outbox());
+            loop {
+                // A busy worker takes no input, because each is meant to wake an idle one.
+                mailbox.wait_for_input(None);
+                mailbox.take_inputs(usize::MAX, &mut Vec::new());
+                while worker.run_step(dispatcher.read_clocks(), &mut outbox).is_some() {
+                    dispatcher.wake_threads(dispatcher.deliver_outputs(&mut outbox));
+                }
+                dispatcher.wake_threads(dispatcher.deliver_outputs(&mut outbox));
+            }
+        });
+    }
+}
+
 /// Starts the inspector, which hashes on the threads of `run_parallel`.
 pub(crate) fn spawn_inspector(dispatcher: &Arc<Dispatcher>, run_parallel: RunParallel) {
     spawn_worker("inspector", dispatcher, move |dispatcher| {
@@ -79,7 +105,7 @@ fn create_interpreter(clock: Option<PreciseClock>, log_gate: Option<Rc<LogGate>>
     Rc::new(RefCell::new(Interpreter::new(WorkerHost { clock, log_gate })))
 }
 
-/// Measures the executor's limit of a few milliseconds, for which the steps of [`read_running_time`] are too long. Like
+/// Measures a limit of a few milliseconds, for which the steps of [`read_running_time`] are too long. Like
 /// that, it hardly advances while the process is paused. A signal handler may read it.
 struct PreciseClock {
     started_at: Instant,

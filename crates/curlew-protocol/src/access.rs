@@ -15,7 +15,7 @@ use crate::link::RequestId;
 pub const MAX_CHECKS_PER_REQUEST: usize = 32;
 
 /// Names one check, and the watch that it may start. The gateway never reuses one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GrantId(pub u64);
 
 /// Asks whether a listener may stay in a room.

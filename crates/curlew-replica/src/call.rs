@@ -24,11 +24,13 @@ pub fn check_call<'a>(
     arguments: &Arguments,
 ) -> Result<(&'a Procedure, Payload), CallError> {
     let procedure = find_procedure(catalog, kind, auth, name)?;
-    let validated =
-        check_payload(&procedure.args, &arguments.payload.0, arguments.dialect).map_err(|error| {
-            CallError::system(SystemCode::InvalidArguments, error.in_field("args").to_string())
-        })?;
-    Ok((procedure, validated))
+    Ok((procedure, check_arguments(procedure, arguments)?))
+}
+
+/// The part of [`check_call`] that reads the arguments.
+pub(crate) fn check_arguments(procedure: &Procedure, arguments: &Arguments) -> Result<Payload, CallError> {
+    check_payload(&procedure.args, &arguments.payload.0, arguments.dialect)
+        .map_err(|error| CallError::system(SystemCode::InvalidArguments, error.in_field("args").to_string()))
 }
 
 /// The part of [`check_call`] that does not read the arguments.

@@ -40,7 +40,7 @@ pub struct ReplicaConfig {
     pub size_limit: SizeLimit,
     /// The number of queries that run at once.
     pub query_worker_count: usize,
-    /// The memory for the access watches of all links. Gateways poll the verdicts that get no watch.
+    /// The memory for live queries, and the same again for the verdicts of rooms' access functions.
     pub max_watch_bytes: usize,
 }
 

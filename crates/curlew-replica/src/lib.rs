@@ -9,8 +9,9 @@
 //! 4. Once a majority has it, each node's [`Applier`] applies it and publishes a version.
 //! 5. Each [`Router`] streams the record's events, and the leader's answers the call.
 //!
-//! A query goes from any node's receiver to a [`QueryWorker`]. The [`Checkpointer`] and the [`Inspector`] do
-//! the slow work. A node runs the machines on threads, and the simulator interleaves them on one.
+//! A query goes from any node's receiver to a [`QueryWorker`]. [`Subscriptions`] keeps a watched query current, on
+//! the [`WatchWorker`]s. The [`Checkpointer`] and the [`Inspector`] do the slow work.
+//! A node runs the machines on threads, and the simulator interleaves them on one.
 //! Either host must queue a machine's outputs in their order before it runs that machine again.
 
 mod applier;
@@ -37,6 +38,7 @@ mod query_worker;
 mod room_access;
 mod route;
 mod router;
+mod subscriptions;
 #[cfg(test)]
 mod tests;
 
@@ -62,3 +64,6 @@ pub use query_queue::QueryQueue;
 pub use query_worker::QueryWorker;
 pub use room_access::{AccessJob, AccessResults};
 pub use router::{Router, RouterInput};
+pub use subscriptions::{
+    MIN_WATCH_WORKER_COUNT, Subscriptions, SubscriptionsInput, WatchCounts, WatchQueue, WatchWorker,
+};

@@ -137,6 +137,11 @@ impl LinkReceiver {
             .map(|state| state.version.clone())
     }
 
+    /// Returns the cluster time at `now`, or 0 if the node does not know it.
+    pub(crate) fn get_time_ms(&self, now: Duration) -> u64 {
+        self.state.read().as_ref().map_or(0, |state| state.clock.to_time_ms(now))
+    }
+
     pub(crate) fn publish_state(&self, state: Option<ServingState>) {
         // The previous version is dropped after the lock.
         let _previous = std::mem::replace(&mut *self.state.write(), state);

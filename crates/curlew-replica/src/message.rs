@@ -12,6 +12,7 @@ use serde::Serialize;
 use crate::{
     ApplierInput, CallStart, CheckpointerInput, DriverInput, ExecutorInput, InspectorInput,
     LogMaintainerInput, LogWriterInput, Measurement, Observer, PeerMessage, RouterInput, SpeculationJob,
+    SubscriptionsInput,
 };
 
 /// The host's two clocks.
@@ -87,6 +88,10 @@ pub enum Output {
     Applier(ApplierInput),
     /// An input for any one query worker, preferably an idle one.
     QueryWorker,
+    /// An input for the subscription machine.
+    Subscriptions(SubscriptionsInput),
+    /// An input for an idle watch worker, or else for the next one to become idle.
+    WatchWorker,
     /// An input for the checkpointer.
     Checkpointer(CheckpointerInput),
     /// An input for the inspector.

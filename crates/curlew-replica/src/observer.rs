@@ -7,6 +7,8 @@ use curlew_btree::MemoryUsage;
 use curlew_state::{AppliedTask, Version};
 use curlew_types::{CallError, Procedure};
 
+use crate::WatchCounts;
+
 /// Receives the measurements of one machine, on the thread that runs its step.
 pub trait Observer: Send {
     /// Returns the number by which [`CallStart`] names `procedure`. Every observer of a node understands it.
@@ -64,6 +66,10 @@ pub enum Measurement<'a> {
     },
     /// A query worker's job that began at this time ends now. Only a query has a [`CallStart`].
     QueryFinished(Option<CallStart>, Duration),
+    /// A watch worker ran the handler or the access function of this query, for this long.
+    WatchEvaluated(&'a str, Duration),
+    /// The size of the live queries, several times a second while there are any.
+    Watches(WatchCounts),
     /// A call is answered now.
     CallAnswered(CallStart, Option<&'a CallError>),
     /// An attempt at a task has committed under this node's leadership.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId, WithdrawalSearch};
 use curlew_protocol::link::LinkResponse;
 use curlew_script::{CallContext, Interpreter};
-use curlew_state::{Dependencies, ReadTracker, Transaction, Version};
+use curlew_state::{ReadSet, ReadTracker, Transaction, Version};
 use curlew_types::{AccessDecision, Auth, CallError, Cursor, Position, RoomAddress, Seq, SystemCode};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -60,11 +60,11 @@ impl RuleEvaluator<'_> {
     }
 
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
-    fn check_room(&mut self, auth: &Auth, address: &str) -> Result<Dependencies, CallError> {
+    fn check_room(&mut self, auth: &Auth, address: &str) -> Result<ReadSet, CallError> {
         let tracker = ReadTracker::default();
         let result = self.run_rule(&mut self.version.begin_tracked(self.time_ms, &tracker), auth, address);
-        let dependencies = tracker.into_dependencies();
-        self.has_timed_refusal |= dependencies.has_read_time
+        let dependencies = tracker.into_read_set();
+        self.has_timed_refusal |= dependencies.get_inputs().has_read_time
             && self.time_ms > self.version.time_ms()
             && result.as_ref().is_err_and(|error| !is_timeout(error) && !is_overloaded(error));
         result.map(|()| dependencies)
@@ -138,7 +138,7 @@ pub struct AccessResults {
     pub(crate) cursor: Cursor,
     pub(crate) time_ms: u64,
     /// What each allowed check depends on, or else its verdict.
-    pub(crate) results: Vec<(GrantId, Result<Dependencies, AccessVerdict>)>,
+    pub(crate) results: Vec<(GrantId, Result<ReadSet, AccessVerdict>)>,
 }
 
 impl AccessJob {

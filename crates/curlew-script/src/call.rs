@@ -151,7 +151,11 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             self.inputs.ok_or_else(|| Failure::from_bug(message))
         };
         let get_database = || get_inputs().map(|(_, database)| database);
-        let get_auth = || get_inputs().map(|(invocation, _)| invocation.context.auth);
+        let get_auth = || {
+            get_inputs()
+                .inspect(|(_, database)| database.mark_private())
+                .map(|(invocation, _)| invocation.context.auth)
+        };
         let create_optional_string =
             |text: Option<&str>| text.map_or(Ok(scope.create_null()), |text| scope.create_string(text));
         Ok(match native {
@@ -218,6 +222,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
 
     fn get_generator(&self) -> &RefCell<ChaCha20Rng> {
         self.generator.get_or_init(|| {
+            self.inputs.inspect(|(_, database)| database.mark_private());
             let seed = self.inputs.map_or([0; 32], |(invocation, _)| invocation.context.random_seed);
             let mut generator = ChaCha20Rng::from_seed(seed);
             // An access function has the same seed as its handler, and must not draw the same numbers.

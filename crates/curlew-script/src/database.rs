@@ -101,6 +101,10 @@ impl<'d, 't> Database<'d, 't> {
         self.may_write
     }
 
+    pub(crate) fn mark_private(&self) {
+        self.transaction.borrow().mark_private();
+    }
+
     pub(crate) fn get_time_ms(&self) -> u64 {
         self.transaction.borrow().time_ms()
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use curlew_state::{Bundle, DueTask, TaskOccurrence, Transaction, Version};
 use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::{
-    Access, Auth, CallError, CallResult, Catalog, Manifest, Payload, Procedure, ProcedureKind,
-    RESERVED_PREFIX, Room, SystemCode,
+    Access, Auth, CallError, CallResult, Catalog, GET_LAST_MUTATION_ID_PROCEDURE, Manifest, Payload,
+    Procedure, ProcedureKind, RESERVED_PREFIX, Room, SystemCode,
 };
 
 use crate::Host;
@@ -117,6 +117,44 @@ impl Interpreter {
         arguments: &Payload,
         context: &CallContext<'_>,
     ) -> CallResult {
+        let has_function = procedure.access == Access::Function && !context.auth.is_admin();
+        self.call_procedure(transaction, procedure, arguments, context, has_function)
+    }
+
+    /// The second half of [`Self::run_procedure`], for a query whose watchers' access is checked separately.
+    pub fn run_handler(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        procedure: &Procedure,
+        arguments: &Payload,
+        context: &CallContext<'_>,
+    ) -> CallResult {
+        self.call_procedure(transaction, procedure, arguments, context, false)
+    }
+
+    /// The first half of [`Self::run_procedure`], for a procedure that has an access function. The result is `null`.
+    pub fn run_access_function(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        procedure: &Procedure,
+        arguments: &Payload,
+        context: &CallContext<'_>,
+    ) -> CallResult {
+        let invocation = Invocation { name: &procedure.name, arguments, context, task: None };
+        self.run_entries(transaction, &[Entry::Access], invocation)
+    }
+
+    fn call_procedure(
+        &mut self,
+        transaction: &mut Transaction<'_>,
+        procedure: &Procedure,
+        arguments: &Payload,
+        context: &CallContext<'_>,
+        checks_access: bool,
+    ) -> CallResult {
+        if &*procedure.name == GET_LAST_MUTATION_ID_PROCEDURE {
+            return transaction.get_last_mutation_id(context.auth, arguments);
+        }
         if procedure.name.starts_with(RESERVED_PREFIX) {
             return transaction.run_builtin(&procedure.name, arguments);
         }
@@ -125,8 +163,7 @@ impl Interpreter {
             returns: procedure.returns.as_ref(),
             may_write: procedure.kind == ProcedureKind::Mutation,
         };
-        let has_function = procedure.access == Access::Function && !context.auth.is_admin();
-        let entries = if has_function { &[Entry::Access, entry][..] } else { &[entry] };
+        let entries = if checks_access { &[Entry::Access, entry][..] } else { &[entry] };
         self.run_entries(
             transaction,
             entries,

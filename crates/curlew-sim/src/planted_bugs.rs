@@ -85,8 +85,8 @@ pub const BUGS: &[Bug] = &[
         name: "skip-speculation-validation",
         edits: &[(
             "curlew-state/src/store/pending.rs",
-            "&& footprint.list_read_hashes().all(is_key_unchanged)",
-            "",
+            "(base_seq, reads.list_key_hashes(),",
+            "(base_seq, std::iter::empty(),",
         )],
     },
     Bug {
@@ -307,8 +307,8 @@ pub const BUGS: &[Bug] = &[
     Bug {
         name: "ignore-writes-during-access-check",
         edits: &[(
-            "curlew-replica/src/router/watches.rs",
-            "new_watches.expire_written(writes, &mut expired);",
+            "curlew-replica/src/subscriptions/grants.rs",
+            "&& recent_writes.is_unchanged_since(checked_seq, &reads)",
             "",
         )],
     },

@@ -16,7 +16,7 @@ mod pending;
 
 use curlew_btree::{Change, Direction, Forest, KeyRange, MAX_KEY_BYTES};
 use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_SMALL_RESULT_BYTES};
-use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall};
+use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall, SessionId};
 use serde::{Deserialize, Serialize};
 
 pub use self::pending::PreparedAdmission;
@@ -99,7 +99,7 @@ impl Session {
 type StoredOutcome<R> = (Seq, [u8; 16], R);
 
 /// Returns the key of the call's session, or of its outcome if it has no session.
-fn build_root_key(subject: Option<&str>, call_id: &CallId) -> Key {
+pub(crate) fn build_root_key(subject: Option<&str>, call_id: &CallId) -> Key {
     let mut key = Key::new();
     match call_id {
         CallId::Session { session, .. } => {
@@ -182,6 +182,12 @@ pub(crate) fn get_outcome(
     let (_, outcome) = find_outcome(store, &build_root_key(subject, call_id), call_id, time_ms);
     let (seq, fingerprint, result): StoredOutcome<CallResult> = decode_value(outcome?);
     Some(Outcome { seq, fingerprint: u128::from_le_bytes(fingerprint), result })
+}
+
+/// Returns the highest number of a call of `subject`'s `session` that has run, or 0 if the session is not stored.
+pub(crate) fn get_last_call_number(store: &impl ReadStore, subject: Option<&str>, session: SessionId) -> u64 {
+    let value = store.get(OUTCOMES_TREE, &build_root_key(subject, &CallId::Session { session, number: 0 }));
+    value.map_or(0, |value| split_value::<(u64, Session)>(value).0.1.highest_executed)
 }
 
 pub(crate) fn get_subject_bytes(store: &impl ReadStore, subject: Option<&str>) -> OutcomeBytes {

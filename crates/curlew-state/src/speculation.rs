@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 use crate::encoding::encode_value;
 use crate::revocations::write_pending_revocation;
 use crate::rows::read_serial;
-use crate::store::{Footprint, REVOCATIONS_TREE, SERIALS_TREE};
-use crate::{CallOrigin, Origin, Overlay, Reservation, TaskKey, Version};
+use crate::store::{PackedRun, REVOCATIONS_TREE, SERIALS_TREE};
+use crate::{CallOrigin, Origin, Overlay, ReadSet, TaskKey, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -73,7 +73,7 @@ pub struct Speculation {
     time_ms: u64,
     /// Whether its effects or its result depend on `time_ms`.
     has_read_time: bool,
-    footprint: Footprint,
+    run: PackedRun,
     growth_bytes: i64,
     serial_counts: SerialCounts,
     /// Set if the result counts against the budget for large ones.
@@ -84,18 +84,18 @@ pub struct Speculation {
 /// What a transaction has read that ran ahead of its turn and added no record.
 pub struct UnrecordedReads {
     base_seq: Seq,
-    footprint: Footprint,
+    run: PackedRun,
 }
 
 impl UnrecordedReads {
     /// Returns whether a record of `overlay` may have written to them since their version.
     pub fn has_conflict(&self, overlay: &Overlay) -> bool {
-        !overlay.store.is_unchanged_since(self.base_seq, &self.footprint)
+        !overlay.store.is_unchanged_since(self.base_seq, &self.run)
     }
 
     /// Returns them as a reservation.
-    pub fn create_reservation(&self) -> Reservation {
-        Reservation::new(&self.footprint)
+    pub fn create_reservation(&self) -> ReadSet {
+        self.run.create_read_set()
     }
 }
 
@@ -121,24 +121,24 @@ pub enum SpeculationError {
 
 impl Speculation {
     /// Returns what it has read.
-    pub fn create_reservation(&self) -> Reservation {
-        Reservation::new(&self.footprint)
+    pub fn create_reservation(&self) -> ReadSet {
+        self.run.create_read_set()
     }
 
     /// Returns whether it writes to `reservation`.
-    pub fn has_written_to(&self, reservation: &Reservation) -> bool {
-        reservation.covers_footprint(&self.footprint)
+    pub fn has_written_to(&self, reservation: &ReadSet) -> bool {
+        self.run.has_written_to(reservation)
     }
 
     /// Returns the encoded size of its record.
     pub fn get_record_bytes(&self) -> usize {
-        self.footprint.get_record().len()
+        self.run.get_record().len()
     }
 
     /// Starts to load what [`Overlay::commit_speculation`] reads into this core's cache.
     pub fn prefetch(&self) {
         const MAX_PREFETCHED_BYTES: usize = 1 << 10;
-        let bytes = self.footprint.get_bytes();
+        let bytes = self.run.get_bytes();
         prefetch_value(&bytes[..bytes.len().min(MAX_PREFETCHED_BYTES)]);
     }
 }
@@ -174,7 +174,7 @@ impl Speculator {
 
     /// Returns the reads of the last transaction, which did not commit.
     pub fn capture_reads(&self) -> UnrecordedReads {
-        UnrecordedReads { base_seq: self.0.base().seq(), footprint: self.0.store.build_footprint(&[]).0 }
+        UnrecordedReads { base_seq: self.0.base().seq(), run: self.0.store.pack_run(&[]).0 }
     }
 }
 
@@ -224,7 +224,7 @@ impl Overlay {
     pub(crate) fn capture_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
         self.record_body.clear();
         self.effects.append_record_body(origin, result, &mut self.record_body);
-        let (footprint, required_seq) = self.store.build_footprint(&self.record_body);
+        let (run, required_seq) = self.store.pack_run(&self.record_body);
         let is_large = result.as_ref().map_or_else(CallError::size_bytes, |value| value.0.len())
             > MAX_SMALL_RESULT_BYTES;
         self.speculation = Some(Speculation {
@@ -232,7 +232,7 @@ impl Overlay {
             required_seq,
             time_ms,
             has_read_time: self.store.has_read_time(),
-            footprint,
+            run,
             growth_bytes: self.growth_bytes,
             serial_counts: std::mem::take(&mut self.serial_counts),
             large_result: is_large.then(|| Box::new((origin.clone(), result.clone()))),
@@ -273,20 +273,20 @@ impl Overlay {
         call: Option<&CallOrigin>,
         time_ms: u64,
     ) -> Result<(), SpeculationError> {
-        let Speculation { base_seq, required_seq, footprint, growth_bytes, serial_counts, .. } = speculation;
+        let Speculation { base_seq, required_seq, run, growth_bytes, serial_counts, .. } = speculation;
         let time_ms = time_ms.max(self.time_ms());
         if required_seq.is_some_and(|seq| seq != self.last_seq().next())
-            || !self.store.is_unchanged_since(*base_seq, footprint)
+            || !self.store.is_unchanged_since(*base_seq, run)
         {
             return Err(SpeculationError::Conflict);
         } else if speculation.has_read_time && !(self.time_ms()..=time_ms).contains(&speculation.time_ms) {
             return Err(SpeculationError::MissedTime);
         }
         self.check_limits(speculation)?;
-        self.store.install_writes(footprint);
+        self.store.install_writes(run);
         if time_ms > speculation.time_ms {
             // Applying a revocation gives it the record's time.
-            for subject in footprint.list_written_keys(REVOCATIONS_TREE) {
+            for subject in run.list_written_keys(REVOCATIONS_TREE) {
                 write_pending_revocation(
                     &mut self.store,
                     str::from_utf8(subject).expect("a subject is UTF-8"),
@@ -295,7 +295,7 @@ impl Overlay {
             }
         }
         (self.growth_bytes, self.serial_counts) = (*growth_bytes, serial_counts.clone());
-        self.finish_record(time_ms, call, |_, output| output.extend_from_slice(footprint.get_record()));
+        self.finish_record(time_ms, call, |_, output| output.extend_from_slice(run.get_record()));
         Ok(())
     }
 }

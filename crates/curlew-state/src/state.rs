@@ -13,9 +13,9 @@ use crate::history::HistoryWriter;
 use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
 use crate::pauses::write_pause;
+use crate::read_set::TreeSet;
 use crate::revocations::apply_revocation;
 use crate::store::{METADATA_TREE, Partitions, Trees, UndoChunk, UndoLog, WriteStore, list_changed_trees};
-use crate::watch::TreeSet;
 use crate::{Applied, Batch, BatchError, BatchId, Effect, StateConfig, Version, rows};
 
 /// The committed state.

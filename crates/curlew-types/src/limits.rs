@@ -21,6 +21,12 @@ pub const MAX_TOKEN_BYTES: usize = 8 * KIB;
 pub const MAX_ROOMS_PER_CONNECTION: usize = 4096;
 /// The live queries of one connection.
 pub const MAX_WATCHES_PER_CONNECTION: usize = 4096;
+/// The live queries of one subject on one node.
+pub const MAX_WATCHES_PER_SUBJECT: usize = 16_384;
+/// Their memory: requests, results and read sets. A shared result counts for only one of its watchers.
+pub const MAX_WATCH_BYTES_PER_SUBJECT: usize = 128 * MIB;
+/// The live queries of one node.
+pub const MAX_WATCHES_PER_NODE: usize = 1_000_000;
 /// How long the verdict of a room's access function holds, if the function read the time.
 pub const ACCESS_TIME_VALIDITY_MS: u64 = 1_000;
 /// The unanswered requests of one connection.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_state::{CallOrigin, DueTask, Overlay, Reservation, SpeculationError};
+use curlew_state::{CallOrigin, DueTask, Overlay, ReadSet, SpeculationError};
 use curlew_types::{CallError, ErrorOutcome};
 
 use super::reruns::RerunCause;
@@ -62,7 +62,7 @@ impl AdmittedWork<'_> {
         overlay: &mut Overlay,
         time_ms: u64,
         SlowResult { bundle_hash, speculation, refusal_reads, ending, task, .. }: &SlowResult,
-        reservation: Option<&Reservation>,
+        reservation: Option<&ReadSet>,
     ) -> Result<Ending, RerunCause> {
         let origin = match &self {
             Self::Call(call, origin) => {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use curlew_state::{Overlay, Reservation};
+use curlew_state::{Overlay, ReadSet};
 
 use super::slow_calls::SlowCall;
 
@@ -16,7 +16,7 @@ use super::slow_calls::SlowCall;
 const SERIAL_PAUSE_FACTOR: u32 = 3;
 
 struct ActiveReservation {
-    reads: Rc<Reservation>,
+    reads: Rc<ReadSet>,
     started_at: Duration,
     /// Its call, until the base has every record before the reservation.
     call: Option<SlowCall>,
@@ -41,7 +41,7 @@ impl ContendedCalls {
     }
 
     /// Returns what no other work may write to now.
-    pub fn get_reservation(&self) -> Option<&Rc<Reservation>> {
+    pub fn get_reservation(&self) -> Option<&Rc<ReadSet>> {
         self.active.as_ref().map(|active| &active.reads)
     }
 

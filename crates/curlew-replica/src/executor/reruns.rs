@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use curlew_state::Reservation;
+use curlew_state::ReadSet;
 
 use super::slow_calls::SlowResult;
 
@@ -40,7 +40,7 @@ pub(super) struct Reruns {
     /// The cause and the duration of the last run.
     last_run: Option<(RerunCause, Duration)>,
     /// What the next run is to reserve. A contended call without one runs on the executor's thread.
-    pub reservation: Option<Rc<Reservation>>,
+    pub reservation: Option<Rc<ReadSet>>,
 }
 
 impl Reruns {

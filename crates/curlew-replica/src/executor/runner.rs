@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
 use curlew_script::{CallContext, Interpreter};
-use curlew_state::{CallOrigin, DueTask, Overlay, Reservation, Transaction, Version};
+use curlew_state::{CallOrigin, DueTask, Overlay, ReadSet, Transaction, Version};
 use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
@@ -43,7 +43,7 @@ impl From<CallError> for Unrecorded {
 pub(super) struct Runner {
     interpreter: SharedInterpreter,
     /// What the next run must not write to.
-    pub reservation: Option<Rc<Reservation>>,
+    pub reservation: Option<Rc<ReadSet>>,
 }
 
 impl Runner {

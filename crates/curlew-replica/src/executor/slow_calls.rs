@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
-use curlew_state::{Admission, DueTask, Overlay, Reservation, SerialCounts, Speculation, UnrecordedReads};
+use curlew_state::{Admission, DueTask, Overlay, ReadSet, SerialCounts, Speculation, UnrecordedReads};
 use curlew_types::limits::{MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PENDING_MUTATIONS};
 use curlew_types::{CallError, Seq, SystemCode};
 
@@ -105,7 +105,7 @@ pub struct SlowResult {
 
 impl SlowResult {
     /// Returns what the run has read, if that is known.
-    pub(super) fn create_reservation(&self) -> Option<Reservation> {
+    pub(super) fn create_reservation(&self) -> Option<ReadSet> {
         (self.speculation.as_ref().map(Speculation::create_reservation))
             .or_else(|| self.refusal_reads.as_ref().map(UnrecordedReads::create_reservation))
     }

@@ -13,7 +13,6 @@ mod replies;
 mod requests;
 mod streams;
 mod verification;
-mod watches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,9 +21,10 @@ use curlew_protocol::link::{
     LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role, STATUS_INTERVAL_MS,
     UnavailableReason,
 };
+use curlew_protocol::watch_link::EvaluationId;
 use curlew_state::{AppliedRecord, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Term};
+use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -40,11 +40,11 @@ use self::requests::Request;
 pub(crate) use self::requests::UnconfirmedRefusal;
 use self::streams::{HistoryRequest, Streams};
 use self::verification::Verifications;
-use self::watches::AccessWatches;
 use crate::link_receiver::ServingState;
 use crate::peer_message::{MemberReport, StateHash};
 use crate::query_queue::QueryQueue;
 use crate::query_worker::UnconfirmedAccess;
+use crate::subscriptions::SubscriptionFeed;
 use crate::{
     AccessResults, ApplierInput, DriverInput, ExecutorInput, InspectorInput, LinkId, LinkReceiver,
     Measurement, Now, Outbox, Output, PeerMessage, Queue, ReplicaConfig, StateMachine,
@@ -70,6 +70,10 @@ pub enum RouterInput {
     AccessChecked(AccessResults),
     /// A query worker needs a read barrier before it refuses a listener.
     ConfirmAccess(Box<UnconfirmedAccess>),
+    /// The subscription machine needs a read barrier before an access function refuses this watcher.
+    ConfirmRefusal(EvaluationId, Arc<Auth>),
+    /// The subscription machine watches nothing, after this many requests.
+    SubscriptionsIdle(u64),
     /// The process is about to exit, so gateways should move to other nodes.
     BeginShutdown,
     /// The driver's periodic view of consensus.
@@ -137,7 +141,7 @@ pub struct Router {
     streams: Streams,
     balancer: StreamBalancer,
     handicap: Handicap,
-    watches: AccessWatches,
+    subscriptions: SubscriptionFeed,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
     verifications: Verifications,
@@ -190,7 +194,7 @@ impl Router {
             streams: Streams::default(),
             balancer: StreamBalancer::default(),
             handicap: Handicap::default(),
-            watches: AccessWatches::new(config.max_watch_bytes),
+            subscriptions: SubscriptionFeed::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
             census: GatewayCensus::default(),
@@ -265,6 +269,7 @@ impl Router {
         self.lag.reset();
         self.barriers.reset();
         self.verifications.release_versions();
+        self.subscriptions.release_version(outbox);
         outbox.push(Output::Inspector(InspectorInput::ReleaseState));
         outbox.push(Output::Applier(ApplierInput::StateReleased));
     }
@@ -383,7 +388,6 @@ impl Router {
             outbox.respond(link, LinkResponse::MoveStream(target));
         }
         self.expire_requests(now, outbox);
-        self.watches.tick(now.monotonic, self.members.get_time_ms(now), &self.version, outbox);
         self.queries.tick(now.monotonic, outbox);
         outbox.record(Measurement::QueueSize(Queue::Mutations, self.replies.get_size()));
         let time_ms = self.members.get_time_ms(now);
@@ -425,7 +429,7 @@ impl StateMachine for Router {
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
                 self.balancer.remove_link(link);
-                self.watches.close_link(link);
+                self.subscriptions.close_link(link, outbox);
                 self.deferred_history.retain(|request| request.link != link);
             }
             RouterInput::Executed(executed) => self.replies.insert_all(executed),
@@ -433,24 +437,26 @@ impl StateMachine for Router {
                 refusals.into_iter().for_each(|refusal| self.confirm_refusal(now, refusal, outbox));
             }
             RouterInput::OverlayDropped => self.replies.redirect_all(outbox),
-            RouterInput::AccessChecked(results) => {
-                self.watches.handle_results(results, &self.version, outbox)
-            }
+            RouterInput::AccessChecked(results) => self.subscriptions.handle_access_results(results, outbox),
             RouterInput::ConfirmAccess(access) => self.confirm_access(now, access, outbox),
+            RouterInput::ConfirmRefusal(id, auth) => self.confirm_watch_refusal(now, id, auth, outbox),
+            RouterInput::SubscriptionsIdle(request_count) => {
+                self.subscriptions.deactivate(request_count, outbox)
+            }
             RouterInput::BeginShutdown => {
                 self.is_shutting_down = true;
                 outbox.push(Output::Driver(DriverInput::BeginShutdown));
             }
             RouterInput::Consensus(view) => self.handle_consensus(now, view),
             RouterInput::BarrierReached(id, index) => self.barriers.record_barrier(id, index),
-            RouterInput::Applied { version, index, records } => {
+            RouterInput::Applied { version, index, mut records } => {
                 let previous = std::mem::replace(&mut self.version, version).cursor();
                 self.applied_index = index;
                 if previous.epoch != self.version.epoch() {
                     // An index of the previous history may be beyond the end of this one's log.
                     self.barriers.reset();
                 }
-                self.watches.handle_version(previous, &self.version, records.as_deref(), outbox);
+                self.subscriptions.handle_version(previous, &self.version, records.as_deref_mut(), outbox);
                 match records.filter(|_| previous.epoch == self.version.epoch()) {
                     Some(records) => self.handle_records(now, previous, records, outbox),
                     None => self.replies.redirect_all(outbox),
@@ -482,6 +488,7 @@ impl StateMachine for Router {
         let has_more_history = self.unavailable != Some(UnavailableReason::NoMajority)
             && self.streams.advance(&self.version, self.unavailable.is_none(), outbox);
         self.streams.send_events(outbox);
+        self.subscriptions.forward_responses(outbox);
         self.publish_state();
         Some(if has_more_history { now.monotonic } else { self.next_tick_at })
     }

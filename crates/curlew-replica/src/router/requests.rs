@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role};
+use curlew_protocol::watch_link::{EvaluationId, Watch};
 use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{Arguments, Auth, CallError, Cursor, RoomAddress, Seq, SystemCode, Term};
@@ -17,7 +18,7 @@ use super::{Router, describe_reason};
 use crate::driver::AdminOperation;
 use crate::query_worker::{QueryRequest, QueryWork, UnconfirmedAccess};
 use crate::route::{Route, choose_call_route, choose_join_route, choose_read_route};
-use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress};
+use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress, SubscriptionsInput};
 
 /// The memory of the history reads that wait for the node's state. A gateway repeats those beyond it.
 const MAX_WAITING_HISTORY_BYTES: usize = 16 << 20;
@@ -49,6 +50,9 @@ enum RequestKind {
     Bulk(BulkRequest),
     Refusal(Box<UnconfirmedRefusal>),
     Access(Box<UnconfirmedAccess>),
+    Watch(Arc<Watch>),
+    /// Its answer goes to the subscription machine, so its address is unused.
+    WatchRefusal(EvaluationId, Arc<Auth>),
 }
 
 fn measure_join(rooms: &[RoomAddress], query: Option<&(Arc<str>, Arguments)>) -> usize {
@@ -66,6 +70,8 @@ impl Request {
                 let mutation = &refusal.received.mutation;
                 (&mutation.auth, mutation.arguments.payload.0.len())
             }
+            RequestKind::Watch(watch) => (&watch.auth, watch.arguments.payload.0.len()),
+            RequestKind::WatchRefusal(_, auth) => (auth, 0),
             // Only admins send these.
             RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => return Usage::default(),
         };
@@ -77,6 +83,14 @@ impl Request {
             RequestKind::Call(_) => outbox.refuse(self.address, error),
             RequestKind::Refusal(_) => outbox.redirect(self.address, false),
             RequestKind::Access(access) => access.work.refuse(error, outbox),
+            RequestKind::Watch(watch) => outbox.push(Output::Subscriptions(SubscriptionsInput::Admit(
+                self.address.link,
+                watch.id,
+                Err(error),
+            ))),
+            RequestKind::WatchRefusal(id, _) => {
+                outbox.push(Output::Subscriptions(SubscriptionsInput::BarrierEnded(id, false)))
+            }
             RequestKind::Authorize { .. } => outbox.refuse_authorization(self.address, error),
             RequestKind::ReadLog { .. } | RequestKind::Bulk(_) => outbox.refuse_admin(self.address, error),
         }
@@ -105,7 +119,12 @@ impl Router {
             LinkRequest::ConfirmReceipt { sent_bytes } => {
                 return outbox.respond(link, LinkResponse::ReceiptConfirmed { sent_bytes });
             }
-            LinkRequest::Watch(_) => return,
+            LinkRequest::Watch(request) => {
+                match self.subscriptions.handle_watch_request(link, request, &self.version, outbox) {
+                    Some(watch) => (watch.id.0, RequestKind::Watch(watch)),
+                    None => return,
+                }
+            }
             LinkRequest::Echo => return outbox.respond(link, LinkResponse::Echo),
             LinkRequest::CheckRevocation { id, auth } => {
                 let result = self.version.check_revocation(&auth);
@@ -115,11 +134,13 @@ impl Router {
                 if is_movable {
                     self.balancer.add_link(link);
                 }
-                self.watches.open_link(link, after, &self.version, outbox);
+                self.subscriptions.open_stream(link, after, &self.version, outbox);
                 return self.streams.request_start(link, after);
             }
             LinkRequest::Access(request) => {
-                let Some(job) = self.watches.handle_request(link, request, &self.version, outbox) else {
+                let Some(job) =
+                    self.subscriptions.handle_access_request(link, request, &self.version, outbox)
+                else {
                     return;
                 };
                 // A refused listener is told only once the frontier has reached its last event.
@@ -252,12 +273,28 @@ impl Router {
         self.accept_request(now, request, outbox);
     }
 
+    /// Tells the subscription machine when a read barrier has passed.
+    pub(super) fn confirm_watch_refusal(
+        &mut self,
+        now: Now,
+        id: EvaluationId,
+        auth: Arc<Auth>,
+        outbox: &mut Outbox,
+    ) {
+        let (address, kind) = (ReplyAddress::new(LinkId(u64::MAX), 0), RequestKind::WatchRefusal(id, auth));
+        self.accept_request(now, Request { address, kind }, outbox);
+    }
+
     fn choose_route(&self, request: &Request, passed_barrier: bool) -> Route {
         match &request.kind {
             RequestKind::Call(call) => choose_call_route(&self.version, call, passed_barrier),
             RequestKind::Authorize { auth, rooms, query, after } => {
                 let query = query.as_ref().map(|(name, arguments)| (&**name, arguments));
                 choose_join_route(&self.version, auth, rooms, query, *after, passed_barrier)
+            }
+            RequestKind::Watch(watch) => {
+                let query = Some((&*watch.name, &watch.arguments));
+                choose_join_route(&self.version, &watch.auth, &[], query, watch.after, passed_barrier)
             }
             RequestKind::Access(access) if access.epoch != self.version.epoch() => Route::Refuse(
                 CallError::system(SystemCode::Unavailable, "the epoch changed during the request"),
@@ -268,6 +305,7 @@ impl Router {
             RequestKind::ReadLog { .. }
             | RequestKind::Bulk(_)
             | RequestKind::Refusal(_)
+            | RequestKind::WatchRefusal(..)
             | RequestKind::Access(_) => choose_read_route(&self.version, None, passed_barrier),
         }
     }
@@ -337,6 +375,16 @@ impl Router {
                 }
             }
             RequestKind::Refusal(refusal) => return self.send_refusal(now, *refusal, outbox),
+            RequestKind::Watch(watch) => {
+                return outbox.push(Output::Subscriptions(SubscriptionsInput::Admit(
+                    address.link,
+                    watch.id,
+                    Ok(()),
+                )));
+            }
+            RequestKind::WatchRefusal(id, _) => {
+                return outbox.push(Output::Subscriptions(SubscriptionsInput::BarrierEnded(id, true)));
+            }
             RequestKind::Bulk(request) => return self.dispatch_bulk_request(address, request, outbox),
             RequestKind::ReadLog { from } => {
                 return outbox.push(Output::Driver(DriverInput::ReadLog(address, from, version)));

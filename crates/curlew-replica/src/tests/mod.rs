@@ -3,6 +3,7 @@
 mod blamed_reads;
 mod executor;
 mod export;
+mod live_queries;
 mod load_failures;
 mod log_pages;
 mod query_queue;
@@ -289,6 +290,12 @@ fn deploy_with_prefix(state: State, code_prefix: &str, call_id: u64) -> State {
 }
 
 fn deploy_source(mut state: State, source: &str, code_prefix: &str, call_id: u64) -> State {
+    let batch = create_deploy_batch(&mut state, source, code_prefix, call_id);
+    state.apply_batch(&batch).unwrap();
+    state
+}
+
+fn create_deploy_batch(state: &mut State, source: &str, code_prefix: &str, call_id: u64) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), source).unwrap();
     let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
@@ -300,7 +307,5 @@ fn deploy_source(mut state: State, source: &str, code_prefix: &str, call_id: u64
     let deploy = overlay.prepare_deploy(manifest, &[]).unwrap();
     let origin = create_call("$deploy", call_id.into()).to_origin();
     overlay.commit_deploy(START_MS, origin, &deploy, &code, &bundle.source_map, Payload::NULL);
-    let batch = overlay.take_batch(BatchId { number: call_id + 1, ..BatchId::default() }).unwrap();
-    state.apply_batch(&batch.bytes).unwrap();
-    state
+    overlay.take_batch(BatchId { number: call_id + 1, ..BatchId::default() }).unwrap().bytes
 }

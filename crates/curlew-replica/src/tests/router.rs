@@ -16,8 +16,8 @@ use super::slow_calls::{create_interpreter, create_json_call};
 use super::{create_call, create_now, create_state, receive_call};
 use crate::router::ConsensusView;
 use crate::{
-    DriverInput, ExecutorInput, LinkId, Outbox, Output, QueryWorker, ReplicaConfig, Router, RouterInput,
-    StateMachine,
+    DriverInput, ExecutorInput, LinkId, MIN_WATCH_WORKER_COUNT, Outbox, Output, QueryWorker, ReplicaConfig,
+    Router, RouterInput, StateMachine, Subscriptions, WatchQueue,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -30,10 +30,9 @@ fn run_router(router: &mut Router, now: Duration, inputs: Vec<RouterInput>) -> V
     outbox.drain().collect()
 }
 
-/// Returns a router that leads, and that is available from its next step on.
-fn start_router() -> Router {
+/// Returns the view at `now` of a node that leads.
+pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
     let name = NodeName::from("n1");
-    let mut router = Router::new(&ReplicaConfig::new(name.clone(), [].into(), [0; 32]));
     let member = MemberStatus {
         name: name.clone(),
         peer_address: String::new(),
@@ -42,8 +41,8 @@ fn start_router() -> Router {
         applied_seq: None,
         ready: false,
     };
-    let view = ConsensusView {
-        observed_at: NOW,
+    Box::new(ConsensusView {
+        observed_at: now,
         cluster_id: Some(1),
         role: Role::Leader,
         leader: Some(name),
@@ -54,11 +53,20 @@ fn start_router() -> Router {
         is_settled_voter: true,
         is_removed: false,
         not_ready_reason: None,
-    };
+    })
+}
+
+fn create_config() -> ReplicaConfig {
+    ReplicaConfig::new("n1".into(), [].into(), [0; 32])
+}
+
+/// Returns a router that leads, and that is available from its next step on.
+fn start_router() -> Router {
+    let mut router = Router::new(&create_config());
     let inputs = vec![
         RouterInput::LinkOpened(LINK),
         RouterInput::Applied { version: create_state().publish(), index: LogIndex(1), records: None },
-        RouterInput::Consensus(Box::new(view)),
+        RouterInput::Consensus(create_view(NOW)),
     ];
     run_router(&mut router, NOW, inputs);
     router
@@ -191,12 +199,18 @@ fn check_access_on_stale_node(request: LinkRequest, committed: &Version) -> (boo
     let mut router = start_router();
     let queue = router.get_receiver().get_query_queue().clone();
     let mut worker = QueryWorker::new(queue, create_interpreter(Rc::default()), [0; 32]);
+    let watch_queue = WatchQueue::new(MIN_WATCH_WORKER_COUNT);
+    let mut subscriptions = Subscriptions::new(&create_config(), router.get_receiver(), watch_queue);
     let start = LinkRequest::StartStream { after: None, is_movable: false };
     let (mut inputs, mut barrier_count) = (vec![RouterInput::LinkRequests(LINK, vec![start, request])], 0);
     for _ in 0..10 {
         let mut outputs = run_router(&mut router, NOW, std::mem::take(&mut inputs));
         let mut outbox = Outbox::new("n1".into());
         (0..3).for_each(|_| _ = worker.run_step(create_now(NOW), &mut outbox));
+        for output in outputs.extract_if(.., |output| matches!(output, Output::Subscriptions(_))) {
+            let Output::Subscriptions(input) = output else { unreachable!() };
+            subscriptions.handle_input(create_now(NOW), input, &mut outbox);
+        }
         outputs.extend(outbox.drain());
         for output in outputs {
             match output {

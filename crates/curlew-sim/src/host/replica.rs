@@ -7,8 +7,9 @@ use std::time::Duration;
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
     AdminOperation, Applier, Checkpointer, ClockOffset, Driver, DriverInput, Executor, ExecutorInput,
-    Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, Now, Outbox, Output, PeerMessage, QueryWorker,
-    ReplicaConfig, Router, RouterInput, SpeculationWorker, StateMachine, WorkId, boot_from_disk,
+    Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, MIN_WATCH_WORKER_COUNT, Now, Outbox, Output,
+    PeerMessage, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker, StateMachine,
+    Subscriptions, WatchQueue, WatchWorker, WorkId, boot_from_disk,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -73,6 +74,8 @@ pub(crate) struct Replica {
     log_maintainer: Slot<LogMaintainer>,
     checkpointer: Slot<Checkpointer>,
     inspector: Slot<Inspector>,
+    subscriptions: Slot<Subscriptions>,
+    watch_workers: [Slot<WatchWorker>; 2],
     config: ReplicaConfig,
     outbox: Outbox,
     /// The last clock that the executor has taken, and what it showed at the executor's last step.
@@ -194,6 +197,7 @@ impl World {
         executor.limit_queue(self.config.max_queued_mutations);
         let router = Router::new(&config);
         let queries = router.get_receiver().get_query_queue().clone();
+        let watch_queue = WatchQueue::new(MIN_WATCH_WORKER_COUNT);
         Replica {
             link_reader: Slot::new(Some(LinkReader(router.get_receiver()))),
             executor: Slot::new(Some(executor)),
@@ -202,6 +206,11 @@ impl World {
             query_workers: std::array::from_fn(|_| {
                 Slot::new(Some(QueryWorker::new(queries.clone(), get_interpreter(), self.random.random())))
             }),
+            watch_workers: std::array::from_fn(|_| {
+                let (queue, receiver) = (watch_queue.clone(), router.get_receiver());
+                Slot::new(Some(WatchWorker::new(queue, receiver, get_interpreter(), self.random.random())))
+            }),
+            subscriptions: Slot::new(Some(Subscriptions::new(&config, router.get_receiver(), watch_queue))),
             driver: Slot::new(None),
             applier: Slot::new(None),
             router: Slot::new(Some(router)),
@@ -298,6 +307,9 @@ impl World {
                 let worker = &mut replica.query_workers[usize::from(kind == ThreadKind::SecondQueryWorker)];
                 worker.run_step(now, 1, outbox)
             }
+            ThreadKind::Subscriptions => replica.subscriptions.run_step(now, input_limit, outbox),
+            ThreadKind::FirstWatchWorker => replica.watch_workers[0].run_step(now, input_limit, outbox),
+            ThreadKind::SecondWatchWorker => replica.watch_workers[1].run_step(now, input_limit, outbox),
             ThreadKind::Gateway => unreachable!("the gateway is not one of the replica's machines"),
         };
         if starts_survey {
@@ -380,6 +392,12 @@ impl World {
                 let index = self.random.random_range(0..2);
                 let kind = [ThreadKind::FirstQueryWorker, ThreadKind::SecondQueryWorker][index];
                 enqueue!(replica.query_workers[index], (), kind);
+            }
+            Output::Subscriptions(input) => enqueue!(replica.subscriptions, input, ThreadKind::Subscriptions),
+            Output::WatchWorker => {
+                let index = self.random.random_range(0..2);
+                let kind = [ThreadKind::FirstWatchWorker, ThreadKind::SecondWatchWorker][index];
+                enqueue!(replica.watch_workers[index], (), kind);
             }
             Output::Peer(peer, message) => {
                 if let Some(&peer) = replica.peers.get(&parse_host(&peer)) {

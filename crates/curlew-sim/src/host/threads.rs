@@ -25,10 +25,13 @@ pub(crate) enum ThreadKind {
     SecondQueryWorker,
     Checkpointer,
     Inspector,
+    Subscriptions,
+    FirstWatchWorker,
+    SecondWatchWorker,
 }
 
 impl ThreadKind {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 16] = [
         Self::Gateway,
         Self::LinkReader,
         Self::Router,
@@ -42,6 +45,9 @@ impl ThreadKind {
         Self::SecondQueryWorker,
         Self::Checkpointer,
         Self::Inspector,
+        Self::Subscriptions,
+        Self::FirstWatchWorker,
+        Self::SecondWatchWorker,
     ];
     /// The threads that wait for the disk.
     pub const DISK: [Self; 3] = [Self::LogWriter, Self::LogMaintainer, Self::Checkpointer];

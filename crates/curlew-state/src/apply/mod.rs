@@ -22,11 +22,11 @@ use crate::batch::{BatchView, OriginView};
 use crate::history::HistoryWriter;
 use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
+use crate::read_set::TreeSet;
 use crate::store::{
     DeferringStore, KeyList, Partitions, ReadStore, ReplacedValues, TASKS_TREE, Trees, write_prefetched,
 };
 use crate::tasks::write_encoded_task;
-use crate::watch::TreeSet;
 
 /// The expired outcomes, and the expired events, that each record and each event may remove. Each
 /// adds at most two entries, so removal keeps up even when the load drops.

@@ -6,8 +6,9 @@ use curlew_types::{CallId, Event, Payload, Seq};
 
 use crate::batch::{BatchView, OriginView, RecordView};
 use crate::encoding::decode_value;
-use crate::store::TASKS_TREE;
-use crate::watch::{TreeSet, WrittenKeys};
+use crate::outcomes::build_root_key;
+use crate::read_set::{TreeSet, WrittenKeys};
+use crate::store::{OUTCOMES_TREE, PAUSES_TREE, TASKS_TREE};
 use crate::{BatchId, Effect, Outcome};
 
 /// What applying a batch did.
@@ -34,7 +35,7 @@ pub struct AppliedRecord {
     pub verify_marker: Option<u128>,
     /// The attempt at a task that it records.
     pub task: Option<AppliedTask>,
-    /// What it wrote that an access function can read.
+    /// What it wrote that a live query or an access function can read.
     pub written_keys: WrittenKeys,
     /// Whether it replaced the application.
     pub is_deploy: bool,
@@ -89,6 +90,15 @@ pub(super) fn list_applied_records(batch: &BatchView<'_>, watched_trees: TreeSet
     }
     for (record_index, effect) in &batch.other_effects {
         records[*record_index].is_deploy |= matches!(effect, Effect::Deploy { .. });
+        if let Effect::SetPaused { name, .. } = effect {
+            records[*record_index].written_keys.add_key(watched_trees, PAUSES_TREE, || name);
+        }
+    }
+    for AppliedRecord { call, written_keys, .. } in &mut records {
+        if let Some(AppliedCall { subject, call_id: call_id @ CallId::Session { .. }, .. }) = call {
+            written_keys
+                .add_key(watched_trees, OUTCOMES_TREE, || build_root_key(subject.as_deref(), call_id));
+        }
     }
     records
 }

@@ -13,11 +13,11 @@ use super::WriteTracking;
 use super::pool::spin_until;
 use super::report::AppliedRecord;
 use crate::batch::BatchView;
+use crate::read_set::WrittenKeys;
 use crate::rows::{IndexChanges, get_table_tree};
 use crate::store::{
     APPLICATION_PARTITION_COUNT, KeyList, ReplacedValues, WriteStore, find_partition, write_prefetched,
 };
-use crate::watch::WrittenKeys;
 
 /// What follows from the row writes of one partition.
 #[derive(Default)]

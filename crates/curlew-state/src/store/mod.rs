@@ -1,25 +1,23 @@
 //! The set of trees that holds all replicated state, and the traits through which it is accessed.
 
 mod committed;
-mod footprint;
+mod packed_run;
 mod partitions;
 mod pending;
 mod prefetch;
-mod reservation;
 mod undo_log;
 mod write_log;
 
 pub use curlew_btree::TreeId;
 use curlew_btree::{Change, Cursor, Direction, KeyRange};
 
-pub(crate) use footprint::{Footprint, append_access, list_accesses};
+pub(crate) use packed_run::{PackedRun, append_access, list_accesses};
 pub(crate) use partitions::{APPLICATION_PARTITION_COUNT, Partitions, Trees, TreesLoader, find_partition};
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList, write_prefetched};
-pub use reservation::Reservation;
 pub(crate) use undo_log::{PastState, ReplacedValues, UndoChunk, UndoLog, list_changed_trees};
 use write_log::PendingCursor;
-pub(crate) use write_log::hash_key;
+pub(crate) use write_log::{Write, WriteLog, hash_key};
 
 use crate::encoding::Key;
 

@@ -5,11 +5,12 @@ use std::cell::RefCell;
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::Seq;
 
-use super::footprint::{Footprint, ReadSet, append_access, list_accesses};
+use super::packed_run::{PackedRun, append_access, list_accesses};
 use super::write_log::{Write, WriteLog, hash_key};
-use super::{ReadStore, Reservation, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
+use super::{ReadStore, StoreCursor, TASKS_BY_TIME_TREE, TreeId, WriteStore};
 use crate::Version;
 use crate::encoding::Key;
+use crate::read_set::{ReadSet, ReadTracker};
 
 /// A committed version with pending writes on top.
 pub(crate) struct PendingStore {
@@ -21,10 +22,12 @@ pub(crate) struct PendingStore {
     last_seq: Seq,
     /// The keys that were put in `TASKS_BY_TIME_TREE` since [`Self::take_task_keys`] was last called, if it ever was.
     task_keys: Option<Vec<Key>>,
-    /// Only a speculative store tracks them.
-    reads: Option<RefCell<ReadSet>>,
+    /// The reads of the open record that its own writes did not answer. Only a speculative store tracks them.
+    tracker: Option<ReadTracker>,
     /// The values that a speculation reads instead of the base's, as a list of accesses.
     predictions: Vec<u8>,
+    /// Those of them that it has read.
+    read_predictions: RefCell<Vec<u8>>,
 }
 
 impl PendingStore {
@@ -35,8 +38,9 @@ impl PendingStore {
             base,
             writes: WriteLog::default(),
             task_keys: None,
-            reads: None,
+            tracker: None,
             predictions: Vec::new(),
+            read_predictions: RefCell::default(),
         }
     }
 
@@ -45,7 +49,7 @@ impl PendingStore {
     }
 
     pub(crate) fn last_seq(&self) -> Seq {
-        self.track_read(|reads| reads.has_read_seq = true);
+        self.get_tracker().inspect(|tracker| tracker.update_inputs(|inputs| inputs.has_read_seq = true));
         self.last_seq
     }
 
@@ -75,23 +79,30 @@ impl PendingStore {
 
     /// Returns whether the store runs a speculation.
     pub(crate) fn is_speculative(&self) -> bool {
-        self.reads.is_some()
+        self.tracker.is_some()
     }
 
-    /// Notes that the open record's effects or result depend on its time.
+    /// Returns the tracker of the speculation's reads.
+    #[inline]
+    pub(crate) fn get_tracker(&self) -> Option<&ReadTracker> {
+        self.tracker.as_ref()
+    }
+
+    /// Notes that the open record's effects depend on its time.
     pub(crate) fn track_time_read(&self) {
-        self.track_read(|reads| reads.has_read_time = true);
+        self.get_tracker().inspect(|tracker| tracker.update_inputs(|inputs| inputs.has_read_time = true));
     }
 
     /// Returns whether the last speculation depends on its time.
     pub(crate) fn has_read_time(&self) -> bool {
-        self.reads.as_ref().is_some_and(|reads| reads.borrow().has_read_time)
+        self.get_tracker().is_some_and(|tracker| tracker.get_inputs().has_read_time)
     }
 
     /// Starts to track the reads of a record that is expected to become `seq`. No record may be finished.
     pub(crate) fn begin_speculation(&mut self, seq: Seq) {
         self.last_seq = Seq(seq.0 - 1);
-        self.reads.get_or_insert_default().get_mut().clear();
+        self.tracker.get_or_insert_default().clear();
+        self.read_predictions.get_mut().clear();
         self.predictions.clear();
     }
 
@@ -100,69 +111,35 @@ impl PendingStore {
         append_access(&mut self.predictions, (tree, key, Some(value)));
     }
 
-    /// Returns the footprint of the speculation whose encoding is `record`, and its number if it has used that.
-    pub(crate) fn build_footprint(&self, record: &[u8]) -> (Footprint, Option<Seq>) {
-        let reads = self.reads.as_ref().expect("only a speculative store has a footprint").borrow();
+    /// Packs the speculation whose encoding is `record`. Also returns its number if it has used that.
+    pub(crate) fn pack_run(&self, record: &[u8]) -> (PackedRun, Option<Seq>) {
+        let tracker = self.get_tracker().expect("only a speculative store tracks its reads");
+        let (predictions, writes) = (self.read_predictions.borrow(), self.writes.list_writes());
         (
-            Footprint::new(&reads, self.writes.list_writes(), record),
-            reads.has_read_seq.then(|| self.last_seq.next()),
+            tracker.inspect_reads(|reads| PackedRun::new(reads, &predictions, writes, record)),
+            tracker.get_inputs().has_read_seq.then(|| self.last_seq.next()),
         )
     }
 
-    /// Returns true only if no record after `base_seq` has written to what `footprint` read, and its predictions hold.
-    pub(crate) fn is_unchanged_since(&self, base_seq: Seq, footprint: &Footprint) -> bool {
-        let write_hashes = footprint.list_writes(self.last_seq).map(|write| write.hash);
-        footprint.list_read_hashes().chain(write_hashes).for_each(|hash| self.writes.prefetch_bucket(hash));
-        let is_key_unchanged = |hash| !self.writes.has_write_after(hash, base_seq);
-        let is_range_unchanged = |(tree, range)| {
-            let Some(mut cursor) = self.writes.scan(tree, range, Direction::Ascending) else { return true };
-            while cursor.current.is_some_and(|write| write.seq <= base_seq) {
-                cursor.advance();
-            }
-            cursor.current.is_none()
-        };
+    /// Returns true only if no record after `base_seq` has written to what `run` read, and its predictions hold.
+    pub(crate) fn is_unchanged_since(&self, base_seq: Seq, run: &PackedRun) -> bool {
+        let write_hashes = run.list_writes(self.last_seq).map(|write| write.hash);
+        let reads = run.get_reads();
+        reads.list_key_hashes().chain(write_hashes).for_each(|hash| self.writes.prefetch_bucket(hash));
         base_seq >= self.pruned_seq
-            && footprint.list_read_hashes().all(is_key_unchanged)
-            && footprint.list_read_predictions().all(|(tree, key, value)| self.get(tree, key) == value)
-            && footprint.list_read_ranges().all(is_range_unchanged)
+            && self.writes.is_unchanged_since(base_seq, reads.list_key_hashes(), reads.list_ranges())
+            && run.list_read_predictions().all(|(tree, key, value)| self.get(tree, key) == value)
     }
 
     /// Returns whether the open record has written to `reservation`.
-    pub(crate) fn has_written_to(&self, reservation: &Reservation) -> bool {
+    pub(crate) fn has_written_to(&self, reservation: &ReadSet) -> bool {
         let mut writes = self.writes.list_writes().rev().take_while(|write| write.seq > self.last_seq);
-        writes.any(|write| reservation.covers_write(&write))
+        writes.any(|write| reservation.covers_key(write.hash, write.tree, write.key))
     }
 
-    /// Makes the writes of `footprint` in the open record.
-    pub(crate) fn install_writes(&mut self, footprint: &Footprint) {
-        footprint.list_writes(self.last_seq.next()).for_each(|write| self.append_write(write));
-    }
-
-    /// Notes that the last scan, which was of `range`, stopped at `last_key`. What follows that key was not read.
-    pub(crate) fn shorten_last_scan(
-        &self,
-        tree: TreeId,
-        range: KeyRange<'_>,
-        direction: Direction,
-        last_key: &[u8],
-    ) {
-        self.track_read(|reads| {
-            let mut successor = Key::from_slice(last_key);
-            successor.push(0);
-            reads.replace_last_range(
-                tree,
-                match direction {
-                    Direction::Ascending => KeyRange { end: Some(&successor), ..range },
-                    Direction::Descending => KeyRange { start: last_key, ..range },
-                },
-            );
-        });
-    }
-
-    fn track_read(&self, update: impl FnOnce(&mut ReadSet)) {
-        if let Some(reads) = &self.reads {
-            update(&mut reads.borrow_mut());
-        }
+    /// Makes the writes of `run` in the open record.
+    pub(crate) fn install_writes(&mut self, run: &PackedRun) {
+        run.list_writes(self.last_seq.next()).for_each(|write| self.append_write(write));
     }
 
     fn open_cursor(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
@@ -193,15 +170,15 @@ impl ReadStore for PendingStore {
         if let Some(prediction) =
             list_accesses(&self.predictions).find(|other| (other.0, other.1) == (tree, key))
         {
-            self.track_read(|reads| reads.add_prediction(prediction));
+            append_access(&mut self.read_predictions.borrow_mut(), prediction);
             return prediction.2;
         }
-        self.track_read(|reads| reads.add_key(tree, key));
+        self.get_tracker().inspect(|tracker| tracker.add_key(tree, key));
         self.base.store().get(tree, key)
     }
 
     fn range(&self, tree: TreeId, range: KeyRange<'_>, direction: Direction) -> StoreCursor<'_> {
-        self.track_read(|reads| reads.add_range(tree, range));
+        self.get_tracker().inspect(|tracker| tracker.add_range(tree, range));
         self.open_cursor(tree, range, direction)
     }
 
@@ -209,7 +186,9 @@ impl ReadStore for PendingStore {
     fn get_first_key(&self, tree: TreeId, range: KeyRange<'_>) -> Option<Key> {
         let key =
             self.range(tree, range, Direction::Ascending).get_entry().map(|(key, _)| Key::from_slice(key));
-        key.as_ref().inspect(|key| self.shorten_last_scan(tree, range, Direction::Ascending, key));
+        if let (Some(tracker), Some(key)) = (self.get_tracker(), &key) {
+            tracker.shorten_last_scan(tree, range, Direction::Ascending, key);
+        }
         key
     }
 }

@@ -44,7 +44,7 @@ pub(crate) fn hash_key(tree: TreeId, key: &[u8]) -> u64 {
 
 /// The write of one key.
 #[derive(Clone, Copy)]
-pub(super) struct Write<'a> {
+pub(crate) struct Write<'a> {
     pub seq: Seq,
     /// The [`hash_key`] of `tree` and `key`.
     pub hash: u64,
@@ -155,7 +155,7 @@ struct TreeIndex {
 }
 
 #[derive(Default)]
-pub(super) struct WriteLog {
+pub(crate) struct WriteLog {
     entries: Entries,
     /// By tree id.
     trees: Vec<TreeIndex>,
@@ -182,8 +182,26 @@ impl WriteLog {
     }
 
     /// Returns whether a record after `seq` has written any key with `hash`.
-    pub fn has_write_after(&self, hash: u64, seq: Seq) -> bool {
+    fn has_write_after(&self, hash: u64, seq: Seq) -> bool {
         self.entries.list_indexes(hash).next().is_some_and(|index| self.entries.get_header(index).seq > seq)
+    }
+
+    /// Returns whether no record after `seq` has written a key with one of `key_hashes`, or a key in one of `ranges`.
+    #[inline]
+    pub fn is_unchanged_since<'a>(
+        &self,
+        seq: Seq,
+        mut key_hashes: impl Iterator<Item = u64>,
+        mut ranges: impl Iterator<Item = (TreeId, KeyRange<'a>)>,
+    ) -> bool {
+        let is_range_unchanged = |(tree, range)| {
+            let Some(mut cursor) = self.scan(tree, range, Direction::Ascending) else { return true };
+            while cursor.current.is_some_and(|write| write.seq <= seq) {
+                cursor.advance();
+            }
+            cursor.current.is_none()
+        };
+        key_hashes.all(|hash| !self.has_write_after(hash, seq)) && ranges.all(is_range_unchanged)
     }
 
     /// Returns the latest write of each key in `range`. It may be `None` if the tree has no writes.
@@ -310,7 +328,7 @@ impl WriteLog {
 }
 
 /// A position in a range of pending writes.
-pub(super) struct PendingCursor<'a> {
+pub(crate) struct PendingCursor<'a> {
     entries: &'a Entries,
     indexes: Range<'a, SortedKey, WriteIndex>,
     pub direction: Direction,

@@ -4,11 +4,11 @@ use curlew_btree::{Direction, KeyRange};
 use curlew_types::inline::Inline;
 use curlew_types::limits::{MAX_LISTED_ARGUMENT_BYTES, MAX_ROWS_READ_PER_CALL, MAX_TASKS_PER_PAGE};
 use curlew_types::{
-    ACKNOWLEDGE_PROCEDURE, CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult,
+    ACKNOWLEDGE_PROCEDURE, Auth, CANCEL_DEPLOY_PROCEDURE, CANCEL_TASK_PROCEDURE, CallError, CallResult,
     DESCRIBE_PROCEDURE, Dialect, GET_DEPLOY_PROGRESS_PROCEDURE, LIST_TASKS_PROCEDURE, ListTasksArguments,
     PAUSE_PROCEDURE, Payload, READ_ROWS_PROCEDURE, RESUME_PROCEDURE, RETRY_TASK_PROCEDURE,
-    RUN_TASK_PROCEDURE, RunTaskArguments, SystemCode, TaskArguments, TaskPage, TaskState, TaskSummary,
-    check_payload, msgpack,
+    RUN_TASK_PROCEDURE, RunTaskArguments, SessionId, SystemCode, TaskArguments, TaskPage, TaskState,
+    TaskSummary, check_payload, msgpack,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,6 +17,7 @@ use super::tasks::{ScheduleOptions, record_task_write};
 use super::{Transaction, create_invalid_value_error};
 use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
+use crate::outcomes::get_last_call_number;
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
 use crate::tasks::read_task;
 use crate::{Effect, Recurrence, Task, TaskKey};
@@ -109,6 +110,17 @@ impl Transaction<'_> {
             }
             _ => Err(CallError::system(SystemCode::UnknownProcedure, format!("{name:?} is not built in"))),
         }
+    }
+
+    /// Runs [`GET_LAST_MUTATION_ID_PROCEDURE`](curlew_types::GET_LAST_MUTATION_ID_PROCEDURE) for `auth`.
+    pub fn get_last_mutation_id(&self, auth: &Auth, arguments: &Payload) -> CallResult {
+        #[derive(Deserialize)]
+        struct SessionArguments {
+            session: SessionId,
+        }
+        let SessionArguments { session } = decode_arguments(arguments)?;
+        self.mark_private();
+        encode_result(&get_last_call_number(&self.source, auth.subject.as_deref(), session))
     }
 
     fn schedule_declared_task(&mut self, RunTaskArguments { name, args }: RunTaskArguments) -> CallResult {

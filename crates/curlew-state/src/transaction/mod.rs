@@ -27,8 +27,10 @@ use usage::{Resource, Usage};
 use crate::rows::IndexChanges;
 use crate::size_limit::is_exempt_command;
 use crate::speculation::LimitInputs;
-use crate::store::{PastState, ReadStore, Reservation, StoreCursor, TreeId};
-use crate::{Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadTracker, TaskOccurrence, Version};
+use crate::store::{PastState, ReadStore, StoreCursor, TreeId};
+use crate::{
+    Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadSet, ReadTracker, TaskOccurrence, Version,
+};
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
 ///
@@ -83,6 +85,14 @@ pub(crate) struct Buffers {
 }
 
 impl Source<'_> {
+    fn get_tracker(&self) -> Option<&ReadTracker> {
+        match self {
+            Self::Version(_, tracker) => *tracker,
+            Self::Past(_) => None,
+            Self::Overlay(overlay) => overlay.store.get_tracker(),
+        }
+    }
+
     fn get_overlay(&mut self) -> Result<&mut Overlay, CallError> {
         match self {
             Self::Overlay(overlay) => Ok(overlay),
@@ -182,16 +192,19 @@ impl<'a> Transaction<'a> {
 
     /// Returns the cluster time, which is constant during the transaction.
     pub fn time_ms(&self) -> u64 {
-        match &self.source {
-            Source::Version(_, Some(tracker)) => tracker.add_time(),
-            Source::Version(_, None) | Source::Past(_) => {}
-            Source::Overlay(overlay) => overlay.store.track_time_read(),
-        }
+        self.source
+            .get_tracker()
+            .inspect(|tracker| tracker.update_inputs(|inputs| inputs.has_read_time = true));
         self.time_ms
     }
 
+    /// Notes that the procedure has read its caller or a random number.
+    pub fn mark_private(&self) {
+        self.source.get_tracker().inspect(|tracker| tracker.update_inputs(|inputs| inputs.is_private = true));
+    }
+
     /// Returns whether the transaction has written to `reservation`.
-    pub fn has_written_to(&self, reservation: &Reservation) -> bool {
+    pub fn has_written_to(&self, reservation: &ReadSet) -> bool {
         matches!(&self.source, Source::Overlay(overlay) if overlay.store.has_written_to(reservation))
     }
 

@@ -278,9 +278,9 @@ impl Transaction<'_> {
             }
             row_count += 1;
             if options.limit == Some(row_count) {
-                if let Source::Overlay(overlay) = source {
-                    overlay.store.shorten_last_scan(tree, range, direction, key);
-                }
+                source
+                    .get_tracker()
+                    .inspect(|tracker| tracker.shorten_last_scan(tree, range, direction, key));
                 break;
             }
             cursor.advance();

@@ -17,6 +17,9 @@ pub const CHANGE_EVENT: &str = "$change";
 /// A mutation that anybody may call, and that does nothing. Like any call of a session, it carries `lowest`,
 /// which frees the session's earlier outcomes.
 pub const ACKNOWLEDGE_PROCEDURE: &str = "$acknowledge";
+/// A query that anybody may call or watch. It takes `{session}`, and returns the highest number of a mutation of that
+/// session of the caller that has an outcome, or 0.
+pub const GET_LAST_MUTATION_ID_PROCEDURE: &str = "$getLastMutationId";
 /// A query that takes [`ListTasksArguments`] and returns a [`TaskPage`].
 pub const LIST_TASKS_PROCEDURE: &str = "$listTasks";
 /// A mutation that takes [`TaskArguments`], and runs a task whose last attempt failed again.
@@ -192,6 +195,14 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         Procedure {
             access: Access::Public,
             ..declare(ACKNOWLEDGE_PROCEDURE, ProcedureKind::Mutation, Vec::new())
+        },
+        Procedure {
+            access: Access::Public,
+            ..declare(
+                GET_LAST_MUTATION_ID_PROCEDURE,
+                ProcedureKind::Query,
+                vec![Field::new("session", Type::String)],
+            )
         },
         declare(DESCRIBE_PROCEDURE, ProcedureKind::Query, Vec::new()),
         declare(READ_ROWS_PROCEDURE, ProcedureKind::Query, read_fields),
