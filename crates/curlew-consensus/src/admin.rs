@@ -1,15 +1,15 @@
 //! The operator's requests. The node that receives one drives it until it succeeds, fails or times out.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
+use curlew_protocol::admin::ReadmitReport;
 use curlew_types::NodeName;
 
 use crate::api::{AdminError, Output};
 use crate::consensus::Consensus;
-use crate::founding::Views;
-use crate::membership::History;
-use crate::message::{Body, FoundingReason, MemberChange, Message};
+use crate::message::{Body, Command, MemberChange, Message};
+use crate::peers::Views;
+use crate::recovery::{Recovery, RecoveryStep, Survey};
 
 const MAX_OPERATION_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(40);
@@ -32,23 +32,17 @@ enum Step {
     Initialize {
         is_started: bool,
     },
-    /// `request` is what this operation has last asked of a founder.
     /// `survey_deadline` is in `run_time`, so a pause of this node makes no member count as lost.
     Recover {
-        request: Option<RecoveryRequest>,
+        recovery: Recovery,
         survey_deadline: Duration,
-        /// The nodes that have answered since the operation began, even if their views have expired.
-        answered_names: BTreeSet<NodeName>,
+    },
+    /// `is_sent` once the member has answered, and so may act on the command.
+    Readmit {
+        name: NodeName,
+        is_sent: bool,
     },
     Change(MemberChange),
-}
-
-#[derive(Clone)]
-struct RecoveryRequest {
-    superseded: History,
-    founder: NodeName,
-    /// The members whose logs it gives up.
-    silent_names: Vec<NodeName>,
 }
 
 type Progress = Option<Result<(), AdminError>>;
@@ -79,13 +73,29 @@ impl Consensus {
         self.start_operation(now, id, Step::Change(MemberChange::Remove { name }));
     }
 
-    /// Starts a new epoch from the newest log among the members that answer. **Committed entries that
-    /// only the others hold are lost.** It succeeds when the new epoch has been founded.
-    pub fn recover(&mut self, now: Duration, id: u64) {
+    /// Lets the sealed member `name` join the epoch that has a leader, once it has kept its files.
+    pub fn readmit_member(&mut self, now: Duration, id: u64, name: NodeName) {
+        self.start_operation(now, id, Step::Readmit { name, is_sent: false });
+    }
+
+    /// Starts a new epoch from the newest log among the members that are not `lost`, or among those in the epoch of
+    /// `from`. **Committed entries that only the others hold are lost.** It succeeds when the first entry is durable.
+    pub fn recover(&mut self, now: Duration, id: u64, lost: Vec<NodeName>, from: Option<NodeName>) {
         self.advance_time(now);
+        if self.find_recovery_id().is_some() {
+            let result = Err(AdminError::RecoveryRunning(self.config.name.clone()));
+            return self.outputs.push_back(Output::AdminResult { id, result });
+        }
+        let recovery = Recovery::new(rand::Rng::random(&mut self.rng), lost, from);
         let survey_deadline = self.run_time + RECOVERY_SURVEY_TIMEOUT;
-        let step = Step::Recover { request: None, survey_deadline, answered_names: BTreeSet::new() };
-        self.start_operation(now, id, step);
+        self.start_operation(now, id, Step::Recover { recovery, survey_deadline });
+    }
+
+    pub(crate) fn find_recovery_id(&self) -> Option<u64> {
+        self.operations.values().find_map(|operation| match &operation.step {
+            Step::Recover { recovery, .. } => Some(recovery.get_id()),
+            _ => None,
+        })
     }
 
     fn start_operation(&mut self, now: Duration, caller_id: u64, step: Step) {
@@ -100,7 +110,11 @@ impl Consensus {
         self.probe_now();
     }
 
-    pub(crate) fn finish_operation(&mut self, request_id: u64, result: Result<(), AdminError>) {
+    pub(crate) fn finish_operation(
+        &mut self,
+        request_id: u64,
+        result: Result<Option<ReadmitReport>, AdminError>,
+    ) {
         if let Some(operation) = self.operations.remove(&request_id) {
             self.outputs.push_back(Output::AdminResult { id: operation.caller_id, result });
         }
@@ -119,14 +133,20 @@ impl Consensus {
                 }
                 _ if !self.is_identity_durable() => None,
                 Step::Initialize { is_started } => self.advance_initialization(&views, is_started),
-                Step::Recover { request, survey_deadline, answered_names } => {
-                    answered_names.extend(views.keys().cloned());
-                    self.advance_recovery(&views, *survey_deadline, answered_names, request)
+                Step::Recover { recovery, survey_deadline } => {
+                    self.advance_recovery(&views, *survey_deadline, recovery)
                 }
+                Step::Readmit { name, is_sent } if views.contains_key(name) => {
+                    *is_sent = true;
+                    self.send_command(&views, name, Command::Readmit { request_id });
+                    None
+                }
+                Step::Readmit { is_sent: true, .. } => None,
+                Step::Readmit { name, .. } => self.explain_silent_member(started_at, name).map(Err),
                 Step::Change(change) => self.advance_change(request_id, change),
             };
             if let Some(result) = progress {
-                self.finish_operation(request_id, result);
+                self.finish_operation(request_id, result.map(|()| None));
             } else if let Some(operation) = self.operations.get_mut(&request_id) {
                 (operation.step, operation.retry_at) = (step, self.now + RETRY_INTERVAL);
             }
@@ -151,11 +171,12 @@ impl Consensus {
             .collect()
     }
 
-    fn ask_to_found(&mut self, views: &Views, founder: &NodeName, reason: FoundingReason) {
-        if *founder == self.config.name {
-            self.request_founding(reason);
+    fn send_command(&mut self, views: &Views, name: &NodeName, command: Command) {
+        let (sender, observed_at) = (views[name].sender, views[name].report.sent_at);
+        if *name == self.config.name {
+            self.handle_command(name, sender, observed_at, command);
         } else {
-            self.send(founder, Body::Found { to_boot_id: views[founder].sender.boot_id, reason });
+            self.send(name, Body::Command { to_boot_id: sender.boot_id, observed_at, command });
         }
     }
 
@@ -167,7 +188,7 @@ impl Consensus {
             Ok(missing_names) if missing_names.is_empty() => {
                 // Only the first name founds, so concurrent requests create one cluster.
                 let founder = self.config.peers.keys().next()?.clone();
-                self.ask_to_found(views, &founder, FoundingReason::Initialize);
+                self.send_command(views, &founder, Command::Initialize);
                 *is_started = true;
                 None
             }
@@ -187,53 +208,26 @@ impl Consensus {
         &mut self,
         views: &Views,
         survey_deadline: Duration,
-        answered_names: &BTreeSet<NodeName>,
-        request: &mut Option<RecoveryRequest>,
+        recovery: &mut Recovery,
     ) -> Progress {
-        let history = self.newest_membership.history;
-        let founder = self.choose_recovery_founder(views);
-        if request.as_ref().is_some_and(|request| request.superseded != history) {
-            // A founder that crashed before it adopted its files reports the new history, but cannot lead it.
-            return (founder == Err(AdminError::RecoveryNotNeeded)).then_some(Ok(()));
-        }
-        if request.as_ref().is_some_and(|request| self.has_founded_without_this_node(&request.founder)) {
-            return Some(Ok(()));
-        }
-        let silent_names = self.list_silent_names(views);
-        let is_survey_complete = match request {
-            // A member that has answered may hold the newest log, and may have founded the new history already.
-            _ if silent_names.iter().any(|name| answered_names.contains(name)) => false,
-            Some(request) => silent_names.iter().all(|name| request.silent_names.contains(name)),
-            None => {
-                silent_names.is_empty()
-                    || self.run_time >= survey_deadline.max(self.resumed_at + RECONNECTION_TIMEOUT)
-            }
-        };
-        match founder {
-            Err(AdminError::RecoveryNotNeeded) => Some(Err(AdminError::RecoveryNotNeeded)),
-            _ if !is_survey_complete => None,
-            Err(error) => Some(Err(error)),
-            Ok(founder) => {
-                let silent_count = silent_names.len();
-                *request =
-                    Some(RecoveryRequest { superseded: history, founder: founder.clone(), silent_names });
-                self.ask_to_found(
-                    views,
-                    &founder,
-                    FoundingReason::Recover { superseded: history, silent_count },
-                );
+        let is_survey_over = self.run_time >= survey_deadline.max(self.resumed_at + RECONNECTION_TIMEOUT);
+        let survey = Survey::new(views, &self.newest_membership, self.list_incompatible_names());
+        match recovery.advance(&survey, is_survey_over) {
+            Ok(RecoveryStep::Send(commands)) => {
+                commands.into_iter().for_each(|(name, command)| self.send_command(views, &name, command));
                 None
             }
+            Ok(RecoveryStep::Finish) => Some(Ok(())),
+            Err(error) => Some(Err(error)),
         }
     }
 
-    /// Returns whether this node is no member, and `founder` leads a history that it cannot adopt. A founder's log
-    /// may end before this node's removal. The new history is then a rival here, and its nodes count as silent.
-    fn has_founded_without_this_node(&self, founder: &NodeName) -> bool {
-        !self.newest_membership.members.contains_key(&self.config.name)
-            && (self.get_recent_views()).any(|(name, view)| {
-                name == founder && view.report.is_leader && self.find_rival(view).is_some()
-            })
+    fn explain_silent_member(&self, started_at: Duration, name: &NodeName) -> Option<AdminError> {
+        let is_overdue = self.now >= started_at + RECONNECTION_TIMEOUT;
+        if self.newest_membership.members.contains_key(name) {
+            return is_overdue.then(|| AdminError::MemberSilent(name.clone()));
+        }
+        (is_overdue || self.has_majority()).then(|| AdminError::UnknownMember(name.clone()))
     }
 
     fn advance_change(&mut self, request_id: u64, change: &MemberChange) -> Progress {

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use curlew_protocol::admin::ReadmitReport;
 use curlew_protocol::link::Role;
 use curlew_storage::WalBatch;
 use curlew_types::{LogIndex, NodeName, Term};
@@ -23,7 +25,12 @@ pub struct Config {
     pub seed: u64,
     /// The timers.
     pub timeouts: Timeouts,
+    /// Lets `member readmit` count the records that the cluster lacks.
+    pub read_seq_range: ReadSeqRange,
 }
+
+/// Returns the first and the last sequence number of the records in an entry's data.
+pub type ReadSeqRange = fn(&Bytes) -> Option<(u64, u64)>;
 
 /// The timers of one node. All nodes of a cluster should use the same values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,6 +156,11 @@ pub enum Output {
         /// The peers that hold such a checkpoint, best first.
         peers: Vec<NodeName>,
     },
+    /// Keep the log and the checkpoint under other names, and call `handle_files_kept`.
+    KeepFiles {
+        /// Identifies the data: its epoch and its last index.
+        label: String,
+    },
     /// Abort any checkpoint write or transfer, delete all checkpoints durably, reset the applied state
     /// to empty, and then call `handle_applied_state_discarded`.
     DiscardAppliedState,
@@ -158,8 +170,8 @@ pub enum Output {
     AdminResult {
         /// The id of the operation.
         id: u64,
-        /// Its result.
-        result: Result<(), AdminError>,
+        /// Its result. Only `readmit_member` has a report.
+        result: Result<Option<ReadmitReport>, AdminError>,
     },
 }
 
@@ -258,6 +270,48 @@ pub enum AdminError {
     /// `recover` found a majority that can elect a leader.
     #[error("a majority of the members is intact, so the cluster needs no forced recovery")]
     RecoveryNotNeeded,
+    /// `recover` found members that neither answer nor are named as lost.
+    #[error(
+        "no answer from {names}; start them if you can; otherwise `curlew recover --accept-data-loss {flags}` \
+         gives up every write that only they hold"
+    )]
+    MembersSilent {
+        /// The members.
+        names: String,
+        /// The flags that name them.
+        flags: String,
+    },
+    /// `recover` got an answer from a member that is named as lost.
+    #[error("{0} is named in --lost, but answers; take it out of --lost, or stop it")]
+    LostMemberAnswers(NodeName),
+    /// `recover` found logs of which none continues all others.
+    #[error(
+        "the members' epochs have diverged: {0}; add `--from NAME` to continue the epoch of that member; \
+         the other members keep their files for `curlew export --data-dir`"
+    )]
+    EpochsDiverged(String),
+    /// `recover` cannot start from the node in `--from`.
+    #[error("--from names {0}, which is no member that answers with a readable log or checkpoint")]
+    NoSourceLog(NodeName),
+    /// `recover` found another run of itself.
+    #[error("another `curlew recover` is running on {0}")]
+    RecoveryRunning(NodeName),
+    /// `recover` stopped after it had sealed members.
+    #[error(
+        "another command or a fault changed {0} during the recovery; members may be sealed, so repeat the command"
+    )]
+    RecoveryInterrupted(NodeName),
+    /// `readmit_member` found a node that needs no permission.
+    #[error("{0} is not sealed, so it takes part or rejoins without `curlew member readmit`")]
+    NotSealed(NodeName),
+    /// `readmit_member` has not heard from the node.
+    #[error("no answer from {0}; start it, and repeat the command")]
+    MemberSilent(NodeName),
+    /// `readmit_member` could not keep the node's files.
+    #[error(
+        "{0} stays sealed, because its disk has no space to keep its files; free some, and repeat the command"
+    )]
+    DiskFull(NodeName),
     /// `recover` found members whose data may be intact.
     #[error(
         "a read error keeps the data of {0} from loading; restart each once its device works, and nothing is lost; \

@@ -12,7 +12,7 @@ use crate::api::{Config, LocalCheckpoint, Output, StartError, Timeouts, WriteId}
 use crate::consensus::{ApplierProgress, Consensus};
 use crate::group::{build_hard_state, build_raft};
 use crate::log::{Log, is_valid_entry};
-use crate::membership::{AppliedState, History, LogPosition, Membership};
+use crate::membership::{AppliedState, CommittedEntry, History, LogPosition, Membership};
 use crate::message::{Condition, WireEntry};
 use crate::rejoin::draw_raft_id;
 use crate::writes::{DATA_KIND, MEMBERSHIP_KIND, StoredState};
@@ -50,6 +50,28 @@ impl StoredLog {
             LogIndex(StoredState::decode(bytes).ok().flatten().map_or(0, |state| state.commit_index))
         };
         LoadLimit { memory_bytes, checkpoint_index, read_commit_index, data_kind: DATA_KIND }
+    }
+
+    /// Returns all entries after the checkpoint of `applied`, and the stored commit index. That is a lower bound: later
+    /// entries may have been acknowledged. The log must have been opened without a load limit. It returns `None` if the
+    /// log is damaged, or does not connect to the checkpoint.
+    pub fn list_entries_after(&self, applied: &AppliedState) -> Option<(Vec<CommittedEntry>, LogIndex)> {
+        let (Self::Intact(contents) | Self::Copied(contents)) = self else { return None };
+        let state = StoredState::decode(contents.state.as_deref()?).ok()??;
+        let log = build_log(contents.clone()).filter(|log| {
+            log.contains(applied.get_position()) && is_same_history(log, state.identity.history, applied)
+        })?;
+        let entries = (applied.index.0 + 1..=log.get_last_index())
+            .map(|index| log.build_committed_entry(index, log.get_entry(index).clone()));
+        Some((entries.collect(), LogIndex(state.commit_index).max(applied.index)))
+    }
+
+    /// Returns the data of every proposal in the log, which must have been opened without a load limit.
+    pub fn list_proposals(&self) -> Vec<bytes::Bytes> {
+        let (Self::Intact(contents) | Self::Copied(contents)) = self else { return Vec::new() };
+        let proposals =
+            contents.entries.iter().filter(|entry| entry.kind == DATA_KIND && !entry.data.is_empty());
+        proposals.map(|entry| entry.data.clone()).collect()
     }
 
     /// Separates the open log, if there is one, from its contents. Without one,
@@ -107,7 +129,9 @@ impl Consensus {
             }
             StoredLog::Empty => Some("its log is missing".to_owned()),
             StoredLog::Damaged { reason, state } | StoredLog::Unreadable { reason, state } => {
-                node.identity = StoredState::decode(&state.unwrap_or_default())?.map(|state| state.identity);
+                if let Some(state) = StoredState::decode(&state.unwrap_or_default())? {
+                    node.load_identity(&state);
+                }
                 Some(format!("its log is damaged: {reason}"))
             }
             StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
@@ -119,7 +143,7 @@ impl Consensus {
                 match StoredState::decode(contents.state.as_deref().unwrap_or_default())? {
                     // The checkpoint may be ahead of this log, which must not continue beside it.
                     Some(state) if is_checkpoint_unreadable && state.expects_checkpoint => {
-                        node.identity = Some(state.identity);
+                        node.load_identity(&state);
                         Some("its checkpoint cannot be read".to_owned())
                     }
                     Some(state) => node.resume(state, contents, &applied, is_copied).err().map(str::to_owned),
@@ -135,10 +159,16 @@ impl Consensus {
                 reason += " (if a crash interrupted `curlew restore`, repeat it)";
             }
             // Only the checkpoint is left. The stored id no longer vouches for it.
-            node.identity.take_if(|_| applied.index.0 > 0);
+            let identity = node.identity.take_if(|_| applied.index.0 > 0);
             node.restart_log_after(&applied);
             node.writes.abandon_wal();
             node.distrust(Condition::Damaged, reason);
+            // The checkpoint may be from before the recovery that this node took part in.
+            if let Some(identity) = identity.filter(|own| own.retired_epochs.contains(&applied.get_epoch().0))
+                && !node.seal.is_sealed()
+            {
+                node.seal_for(identity.history.epoch);
+            }
         }
         if let Some(owner) = node.get_log_end_membership().find_name(node.raft.id)
             && node.condition.has_valid_id()
@@ -157,6 +187,11 @@ impl Consensus {
         Ok(node)
     }
 
+    fn load_identity(&mut self, state: &StoredState) {
+        self.identity = Some(state.identity.clone());
+        self.seal.replace_seal(self.now, state.seal.clone());
+    }
+
     /// Loads a whole log, or returns why it is of no use beside the checkpoint of `applied`.
     fn resume(
         &mut self,
@@ -165,7 +200,7 @@ impl Consensus {
         applied: &AppliedState,
         is_copied: bool,
     ) -> Result<(), &'static str> {
-        self.identity = Some(state.identity);
+        self.load_identity(&state);
         let checkpoint = applied.get_position();
         if checkpoint.index > 0 && applied.get_cluster_id() != state.identity.history.cluster_id {
             return Err("its log and its checkpoint are of different clusters");
@@ -183,7 +218,6 @@ impl Consensus {
         }
 
         (self.rejoin.is_forked, self.rejoin.boot_last_index) = (state.is_forked, last.index);
-        self.rejoin.protected_write = state.protected_write;
         self.peers.sync_records = state.sync_records;
         self.writes.resume(state.term, state.vote, sync_count);
         self.writes.are_files_copied = is_copied;

@@ -9,12 +9,12 @@
 //! A log that does not reach its checkpoint is damage, unless the record of step 1 is present.
 //!
 //! A node whose data a forced recovery has superseded installs a checkpoint of the new history in its place,
-//! before it joins. So it keeps its own data until it holds all that the recovery kept, and then sets it aside.
+//! before it joins. It first keeps its files under other names, and has its own data until it holds the checkpoint.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Epoch, LogIndex};
+use curlew_types::LogIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{CheckpointRefused, Output, WriteId};
@@ -47,8 +47,6 @@ pub(crate) struct CatchUp {
     /// The write that records that a checkpoint is expected, while the record stands.
     pub expectation_write: Option<WriteId>,
     pub is_installing: bool,
-    /// An install of `replacement` was cancelled.
-    pub has_failed_replacement: bool,
     /// The highest evicted entry that could not be read from the WAL. Compaction must not keep it.
     pub unreadable_index: u64,
     next_reminder_at: Duration,
@@ -70,15 +68,14 @@ impl Consensus {
         self.catch_up.checkpoint_index = self.catch_up.checkpoint_index.max(checkpoint_index.0);
         let log = self.get_log();
         // Followers keep the log too, since any of them may lead by the end of a transfer.
-        let slowest_peer_index =
-            (self.peers.get_views_since(self.now.saturating_sub(CATCH_UP_RETENTION_TIMEOUT)))
-                .filter(|(_, view)| {
-                    view.report.condition.has_valid_id() && self.membership.contains_id(view.sender.id)
-                })
-                .map(|(_, view)| view.report.commit_index)
-                .min()
-                .unwrap_or(u64::MAX)
-                .max(log.find_index_retaining(retention_bytes.saturating_add(MAX_CATCH_UP_RETENTION_BYTES)));
+        let slowest_peer_index = (self
+            .peers
+            .get_views_since(self.now.saturating_sub(CATCH_UP_RETENTION_TIMEOUT)))
+        .filter(|(_, view)| view.report.is_participating() && self.membership.contains_id(view.sender.id))
+        .map(|(_, view)| view.report.commit_index)
+        .min()
+        .unwrap_or(u64::MAX)
+        .max(log.find_index_retaining(retention_bytes.saturating_add(MAX_CATCH_UP_RETENTION_BYTES)));
         let through_index = (checkpoint_index.0.min(self.applier.emitted_index))
             .min(log.find_index_retaining(retention_bytes))
             .min(slowest_peer_index.max(self.catch_up.unreadable_index));
@@ -103,7 +100,10 @@ impl Consensus {
             replacement.history == self.membership.history
                 && uncovered_indexes.contains(&replacement.min_index)
         };
+        // Without its log, a node whose checkpoint is of a retired epoch would need an operator.
+        let epoch_start_index = self.membership.forks.last().map_or(0, |fork| fork.last.index + 1);
         self.catch_up.unreadable_index > self.catch_up.checkpoint_index
+            || (self.catch_up.checkpoint_index > 0 && uncovered_indexes.contains(&epoch_start_index))
             || (self.leadership.is_some()
                 && self.get_recent_views().any(|(_, view)| view.report.replacement.is_some_and(is_uncovered)))
     }
@@ -129,13 +129,6 @@ impl Consensus {
         }
     }
 
-    /// Returns the epoch and index at which this node's data ends, if the next install replaces it with another
-    /// history's. The caller must first keep the files, which may be the only copy of acknowledged writes.
-    pub fn find_superseded_end(&self) -> Option<(Epoch, LogIndex)> {
-        let epoch = Epoch(self.get_log_end_membership().history.epoch);
-        self.catch_up.replacement.map(|_| (epoch, LogIndex(self.get_log().get_last_index())))
-    }
-
     /// Call this before replacing the applied state. After `Ok`, no entry is committed until
     /// [`Self::install_checkpoint`] or [`Self::cancel_checkpoint_install`].
     pub fn begin_checkpoint_install(&mut self, state: &AppliedState) -> Result<(), CheckpointRefused> {
@@ -148,7 +141,6 @@ impl Consensus {
     pub fn cancel_checkpoint_install(&mut self) {
         self.founding.restore_started_at = None;
         self.catch_up.is_installing = false;
-        self.catch_up.has_failed_replacement = self.catch_up.replacement.is_some();
         self.needs_flush = true;
     }
 
@@ -160,7 +152,7 @@ impl Consensus {
         if self.catch_up.replacement.is_some() {
             // The WAL stays until a new id replaces it. A start finds that it does not connect to the checkpoint.
             (self.condition, self.identity, self.rejoin.is_forked) = (Condition::Damaged, None, false);
-            self.rejoin.protected_write = None;
+            self.kept_files = Default::default();
             self.writes.abandon_wal();
         }
         let leader_id = self.raft.leader_id;

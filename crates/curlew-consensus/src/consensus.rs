@@ -8,12 +8,12 @@ use curlew_types::{LogIndex, NodeName};
 use raft::Raft;
 use rand_chacha::ChaCha8Rng;
 
-use crate::activity::Activity;
 use crate::admin::Operation;
 use crate::api::{Config, Output};
 use crate::checkpoint::CatchUp;
 use crate::election::Election;
 use crate::entry_reader::EntryReader;
+use crate::epochs::{KeptFiles, Readmission};
 use crate::founding::Founding;
 use crate::leader::Leadership;
 use crate::log::Log;
@@ -22,6 +22,7 @@ use crate::message::{Body, BootId, Condition, Message, Sender};
 use crate::peers::Peers;
 use crate::reads::Reads;
 use crate::rejoin::{Identity, Rejoin};
+use crate::seal::SealState;
 use crate::stalls::Stalls;
 use crate::writes::Writes;
 
@@ -61,10 +62,10 @@ pub struct Consensus {
     /// A time at or after which a majority followed a leader.
     pub(crate) majority_proof_at: Option<Duration>,
     pub(crate) is_shutting_down: bool,
-    /// A rival history answers, and this node's side is no majority. It takes no part in its own history.
-    pub(crate) is_outnumbered: bool,
 
-    pub(crate) activity: Activity,
+    pub(crate) seal: SealState,
+    pub(crate) kept_files: KeptFiles,
+    pub(crate) readmission: Option<Readmission>,
     pub(crate) applier: ApplierProgress,
     pub(crate) catch_up: CatchUp,
     pub(crate) election: Election,
@@ -119,21 +120,25 @@ impl Consensus {
             Body::Group { to_id, to_boot_id, term, message } => {
                 let is_rolled_back = self.record_sync_count(from, sender);
                 let is_addressee = (to_id, to_boot_id) == (self.raft.id, self.boot_id);
-                if is_addressee && !is_rolled_back && self.condition.has_valid_id() && !self.is_outnumbered {
+                if is_addressee && !is_rolled_back && self.condition.has_valid_id() && !self.seal.is_sealed()
+                {
                     self.handle_group_message(from, sender, term, message);
                 }
             }
             Body::Join { id, history, join_index } => self.handle_join(from, id, history, join_index),
-            Body::Found { to_boot_id, reason } if to_boot_id == self.boot_id => self.request_founding(reason),
+            Body::Command { to_boot_id, observed_at, command } if to_boot_id == self.boot_id => {
+                self.handle_command(from, sender, observed_at, command);
+            }
             Body::ChangeRequest { request_id, version, change } => {
                 if let Some(result) = self.change_members(request_id, version, &change) {
-                    self.send(from, Body::ChangeResponse { to_boot_id: sender.boot_id, request_id, result });
+                    let result = result.map(|()| None);
+                    self.send(from, Body::AdminResponse { to_boot_id: sender.boot_id, request_id, result });
                 }
             }
-            Body::ChangeResponse { to_boot_id, request_id, result } if to_boot_id == self.boot_id => {
+            Body::AdminResponse { to_boot_id, request_id, result } if to_boot_id == self.boot_id => {
                 self.finish_operation(request_id, result);
             }
-            Body::Found { .. } | Body::ChangeResponse { .. } => {}
+            Body::Command { .. } | Body::AdminResponse { .. } => {}
         }
     }
 
@@ -233,8 +238,9 @@ impl Consensus {
             leader_commit_index: 0,
             majority_proof_at: None,
             is_shutting_down: false,
-            is_outnumbered: false,
-            activity: Activity::default(),
+            seal: SealState::default(),
+            kept_files: KeptFiles::Absent,
+            readmission: None,
             applier: ApplierProgress::default(),
             catch_up: CatchUp::default(),
             election: Election::default(),
@@ -302,9 +308,8 @@ impl Consensus {
     fn run_maintenance(&mut self) {
         self.publish_peers();
         self.update_fitness();
-        self.track_activity();
         if self.is_identity_durable() {
-            self.maintain_rivalry();
+            self.maintain_seal();
             self.maintain_identity();
             self.maintain_operations();
             self.maintain_founding();

@@ -73,9 +73,4 @@ impl Consensus {
         self.rejoin.is_forked = true;
         self.distrust(Condition::Damaged, format!("its log contradicts the leader's at index {index}"));
     }
-
-    /// Returns whether this node's log has forked from the history that it would have to join.
-    pub(crate) fn is_forked(&self) -> bool {
-        self.rejoin.is_forked && self.get_log_end_membership().history == self.newest_membership.history
-    }
 }

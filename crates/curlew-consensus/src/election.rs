@@ -159,7 +159,7 @@ impl Consensus {
             && self.raft.state != StateRole::Leader
             && !self.is_shutting_down
             && !self.catch_up.is_installing
-            && !self.is_outnumbered
+            && !self.seal.is_sealed()
             && self.may_support_log(self.get_log().get_last())
     }
 

@@ -2,22 +2,21 @@
 //! data directory can prove that it is recent.
 //!
 //! One node, the founder, appends a configuration in which it is the sole voter. The others join it
-//! like any node with an empty disk. The history accepts no data until all that answered the founder
-//! vote, so of two rival founders that know of each other at most one ever takes a write.
+//! like any node with an empty disk. The history accepts no data until all that it awaits vote.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::NodeName;
+use curlew_types::{Epoch, NodeName};
 use rand::Rng;
 
 use crate::api::AdminError;
 use crate::consensus::Consensus;
 use crate::group::build_hard_state;
-use crate::membership::{Fork, History, LogPosition, Member, Membership, RaftId};
-use crate::message::{Condition, FoundingReason, WireEntry};
-use crate::peers::View;
+use crate::membership::{Fork, History, LogPosition, Member, MemberRole, Membership};
+use crate::message::{Condition, RecoveryPlan, WireEntry};
+use crate::peers::{View, Views};
 
 /// How long a request to found stays valid. Its sender repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,27 +24,18 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// 250 ms to dial it, and as long again to probe it.
 pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(1);
 
-pub(crate) type Views = BTreeMap<NodeName, View>;
-
 #[derive(Default)]
 pub(crate) struct Founding {
-    /// A request from an admin operation, and when it arrived.
-    request: Option<(FoundingReason, Duration)>,
+    /// When a request to create the cluster arrived.
+    requested_at: Option<Duration>,
     /// When a restore on this node began to ask the others.
     pub restore_started_at: Option<Duration>,
 }
 
-/// Returns whether the nodes whose condition satisfies `is_counted` are a quorum of `membership`.
-fn has_quorum_in(membership: &Membership, views: &Views, is_counted: impl Fn(Condition) -> bool) -> bool {
-    membership.has_quorum(|id: RaftId, name| {
-        views.get(name).is_some_and(|view| view.sender.id == id && is_counted(view.report.condition))
-    })
-}
-
 impl Consensus {
-    pub(crate) fn request_founding(&mut self, reason: FoundingReason) {
-        if self.founding.request.is_none() {
-            self.founding.request = Some((reason, self.now));
+    pub(crate) fn request_initialization(&mut self) {
+        if self.founding.requested_at.is_none() {
+            self.founding.requested_at = Some(self.now);
             self.probe_now();
         }
     }
@@ -70,54 +60,9 @@ impl Consensus {
         Ok(names.into_iter().filter(|name| !views.contains_key(*name)).cloned().collect())
     }
 
-    /// Returns the member with the newest log, or why there must be no forced recovery.
-    ///
-    /// Raft's order of logs is safe only among a quorum: a leader's first, empty entry outranks writes of an earlier
-    /// term that the lost nodes may have committed since. But a leader appends data only once that entry has
-    /// committed. So the log with the newest data holds every acknowledged write that any of the logs holds.
-    pub(crate) fn choose_recovery_founder(&self, views: &Views) -> Result<NodeName, AdminError> {
-        let newest = &self.newest_membership;
-        if has_quorum_in(newest, views, Condition::has_valid_id) {
-            return Err(AdminError::RecoveryNotNeeded);
-        }
-        if let names @ [_, ..] = self.list_incompatible_names().as_slice() {
-            return Err(AdminError::OtherRelease(names.join(", ")));
-        }
-        let unreadable = views.iter().filter(|(name, view)| {
-            view.report.has_read_error && (newest.is_empty() || newest.members.contains_key(*name))
-        });
-        if let names @ [_, ..] = unreadable.map(|(name, _)| &**name).collect::<Vec<_>>().as_slice() {
-            return Err(AdminError::ReadError(names.join(", ")));
-        }
-        let is_in_lineage =
-            |history| history == newest.history || newest.forks.iter().any(|fork| fork.history == history);
-        let has_complete_logs = self.has_complete_logs(views);
-        (views.iter())
-            .filter(|(name, view)| view.report.log_end.1.index > 0 && newest.members.contains_key(*name))
-            .filter(|(_, view)| view.report.log_end.0.cluster_id == newest.history.cluster_id)
-            .max_by_key(|(_, view)| {
-                let (history, last) = view.report.log_end;
-                let last_needed = if has_complete_logs { last } else { view.report.last_significant };
-                (is_in_lineage(history), history.recovery_count, !view.report.is_forked, last_needed, last)
-            })
-            .map(|(name, _)| name.clone())
-            .ok_or(AdminError::NothingToRecover)
-    }
-
-    /// Returns whether every member answers, and the logs that are complete are a quorum. The newest
-    /// of them then holds every committed entry, unless the copies are old.
-    pub(crate) fn has_complete_logs(&self, views: &Views) -> bool {
-        let newest = &self.newest_membership;
-        newest.get_ids().all(|(_, name)| views.contains_key(name))
-            && has_quorum_in(newest, views, |condition| {
-                condition.has_valid_id() || condition == Condition::Copied
-            })
-    }
-
     /// A node announces this, and then asks every other, so of two that would create a cluster one sees the other.
     pub(crate) fn is_creating_cluster(&self) -> bool {
-        matches!(self.founding.request, Some((FoundingReason::Initialize, _)))
-            || self.founding.restore_started_at.is_some()
+        self.founding.requested_at.is_some() || self.founding.restore_started_at.is_some()
     }
 
     /// Returns the first other node that is about to create a cluster.
@@ -131,46 +76,29 @@ impl Consensus {
         if self.applier.is_discarding || self.catch_up.is_installing {
             return;
         }
-        self.founding.request.take_if(|(_, arrived_at)| self.now >= *arrived_at + REQUEST_TIMEOUT);
-        match self.founding.request {
-            Some((FoundingReason::Initialize, arrived_at)) => {
-                let views = self.collect_views(arrived_at);
-                if self.check_initialization(&views).is_ok_and(|missing_names| missing_names.is_empty())
-                    && self.find_rival_creator(&views).is_none()
-                {
-                    self.found_cluster(&views);
-                }
-            }
-            Some((FoundingReason::Recover { superseded, silent_count }, _)) => {
-                // The operation has already waited for every peer that is up, so older reports count.
-                // But those peers must have answered this node too, or the history would not await them.
-                let views = self.collect_views(Duration::ZERO);
-                if superseded == self.newest_membership.history
-                    && self.list_silent_names(&views).len() <= silent_count
-                    && self.choose_recovery_founder(&views).as_ref() == Ok(&self.config.name)
-                {
-                    self.forget_foreign_peers();
-                    self.found_recovered_history(&views);
-                }
-            }
-            None => {}
+        self.founding.requested_at.take_if(|arrived_at| self.now >= *arrived_at + REQUEST_TIMEOUT);
+        let Some(views) = self.founding.requested_at.map(|arrived_at| self.collect_views(arrived_at)) else {
+            return;
+        };
+        if self.check_initialization(&views).is_ok_and(|missing_names| missing_names.is_empty())
+            && self.find_rival_creator(&views).is_none()
+        {
+            let membership = self.draw_first_membership();
+            self.found_history(membership, 1, &views.into_keys().collect());
         }
-    }
-
-    fn found_cluster(&mut self, views: &Views) {
-        let membership = self.draw_first_membership();
-        self.found_history(membership, views);
     }
 
     /// Returns the members of a new cluster, without Raft ids.
     pub(crate) fn draw_first_membership(&mut self) -> Membership {
-        let history = History { cluster_id: self.rng.random(), recovery_count: 0, epoch: self.draw_epoch() };
+        let cluster_id = self.rng.random();
+        let epoch = Epoch::from_random(cluster_id, self.rng.random()).0;
+        let history = History { cluster_id, recovery_count: 0, epoch };
         let members =
             self.config.peers.iter().map(|(name, address)| (name.clone(), Member::new(address.clone(), 0)));
         Membership { history, members: members.collect(), ..Membership::default() }
     }
 
-    fn found_recovered_history(&mut self, views: &Views) {
+    pub(crate) fn start_recovered_epoch(&mut self, plan: RecoveryPlan) {
         // The recovery commits the whole log. Its last configuration may have been acknowledged, although
         // no node has recorded that it committed.
         let (newest, logged) = (&self.newest_membership, self.get_log_end_membership());
@@ -178,23 +106,21 @@ impl Consensus {
         // With logs missing, the founder's removal is dropped, because the founder may be the only node left.
         let is_log_ahead = logged.history == newest.history
             && logged.position > newest.position
-            && (logged.members.contains_key(name) || self.has_complete_logs(views));
+            && (logged.members.contains_key(name) || !plan.may_lose_records);
         let mut membership = Membership::clone(if is_log_ahead { logged } else { newest });
         // A removed founder stays in `removed_names`, so a leader removes it again once the others vote.
-        membership.members.entry(name.clone()).or_insert_with(|| newest.members[name].clone());
-        membership.history.recovery_count =
-            newest.history.recovery_count.max(logged.history.recovery_count) + 1;
-        membership.history.epoch = self.draw_epoch();
+        membership
+            .members
+            .entry(name.clone())
+            .or_insert_with(|| Member::new(self.config.peers[name].clone(), 0));
+        (membership.history, membership.retired_epochs) = (plan.history, plan.retired_epochs);
+        membership.may_have_lost_records = plan.may_lose_records;
         membership.outgoing_voters.clear();
-        let (kept, last) = (self.get_log_end_membership(), self.get_log().get_last());
-        membership.forks = kept.forks.iter().copied().chain([Fork { history: kept.history, last }]).collect();
+        let ((history, last), last_seq) =
+            (plan.log_end, self.get_log().find_last_seq(self.config.read_seq_range));
+        membership.forks = logged.forks.iter().copied().chain([Fork { history, last, last_seq }]).collect();
         tracing::warn!(last_index = last.index, "forced recovery: starting a new epoch from this node's log");
-        self.found_history(membership, views);
-    }
-
-    /// Epoch 0 is that of the empty state.
-    fn draw_epoch(&mut self) -> u64 {
-        self.rng.random_range(1..=u64::MAX)
+        self.found_history(membership, plan.term, &plan.awaited_names);
     }
 
     /// Makes `membership` the founding entry at `position`, with this node's next id as the sole voter.
@@ -202,25 +128,27 @@ impl Consensus {
         &mut self,
         membership: &mut Membership,
         position: LogPosition,
-        views: &Views,
+        awaited_names: &BTreeSet<NodeName>,
     ) {
         membership.position = position;
         for (name, member) in &mut membership.members {
-            *member = Member::new(std::mem::take(&mut member.address), position.index);
+            *member = Member {
+                role: member.role,
+                ..Member::new(std::mem::take(&mut member.address), position.index)
+            };
             if *name == self.config.name {
-                member.voter_id = Some(self.reserve_next_id(membership.history));
+                (member.role, member.voter_id) =
+                    (MemberRole::Voter, Some(self.reserve_next_id(membership.history)));
             } else {
-                member.is_awaited = views.contains_key(name);
+                member.is_awaited = member.role == MemberRole::Voter && awaited_names.contains(name);
             }
         }
     }
 
-    fn found_history(&mut self, mut membership: Membership, views: &Views) {
-        let term = views.values().map(|view| view.report.term).max().unwrap_or(0) + 1;
+    fn found_history(&mut self, mut membership: Membership, term: u64, awaited_names: &BTreeSet<NodeName>) {
         let index = self.get_log().get_last_index() + 1;
-        self.assign_founder(&mut membership, LogPosition { term, index }, views);
+        self.assign_founder(&mut membership, LogPosition { term, index }, awaited_names);
         self.founding = Founding::default();
-        self.activity.founded_at.advance_time(membership.history, Some(self.get_now_us() as i64));
         self.raft.mut_store().put(index, WireEntry { term, is_membership: true, data: membership.encode() });
         self.writes.mark_unwritten(index);
         let membership = Arc::new(membership);

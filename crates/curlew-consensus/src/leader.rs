@@ -91,10 +91,6 @@ impl Consensus {
             self.start_generation();
             return Err(Refused::Overloaded);
         }
-        if !self.record_resumption() {
-            self.start_generation();
-            return Err(Refused::NotWritable);
-        }
         self.choose_sync_quorum();
         Ok(LogIndex(self.append_entry(Entry { data, ..Entry::default() })))
     }

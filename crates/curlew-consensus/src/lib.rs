@@ -8,7 +8,6 @@
 //! heartbeats, flow control, read barriers, the order of writes and messages, and membership.
 //! `docs/recovery.md` states the fault model.
 
-mod activity;
 mod admin;
 mod api;
 mod boot;
@@ -17,33 +16,34 @@ mod consensus;
 mod contradiction;
 mod election;
 mod entry_reader;
+mod epochs;
 mod follower;
 mod founding;
 mod group;
 mod leader;
-mod lineage;
 mod log;
 mod membership;
 mod message;
 mod peers;
 mod reads;
 mod reconfiguration;
+mod recovery;
 mod rejoin;
 mod replication;
 mod restore;
-mod rivals;
+mod seal;
 mod stalls;
 mod status;
 mod sync_quorum;
 mod writes;
 
 pub use api::{
-    AdminError, CheckpointRefused, Config, LocalCheckpoint, Output, Refused, StartError, Status, Timeouts,
-    Writable, WriteId,
+    AdminError, CheckpointRefused, Config, LocalCheckpoint, Output, ReadSeqRange, Refused, StartError,
+    Status, Timeouts, Writable, WriteId,
 };
 pub use boot::StoredLog;
 pub use consensus::Consensus;
-pub use membership::{AppliedState, CommittedEntry, EntryPayload, MemberInfo, Membership};
+pub use membership::{AppliedState, CommittedEntry, EntryPayload, MemberInfo, MemberRole, Membership};
 pub use message::{MESSAGE_VERSION, Message};
 
 #[cfg(test)]

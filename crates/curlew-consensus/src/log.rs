@@ -11,7 +11,8 @@ use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 
-use crate::membership::{CommittedEntry, EntryPayload, LogPosition, Membership};
+use crate::api::ReadSeqRange;
+use crate::membership::{CommittedEntry, EntryPayload, Fork, LogPosition, Membership};
 use crate::message::WireEntry;
 
 /// What an entry costs beyond its data, so that byte limits also bound the number of entries.
@@ -117,15 +118,51 @@ impl Log {
         Some(Fingerprint { position: self.get_position(index)?, digest: self.get_digest(index) })
     }
 
-    /// Returns the last entry after `min_index` that has data and satisfies `predicate`. Without one, it returns
-    /// the position of `min_index`, or the base if that is later.
-    pub fn find_last_entry(&self, min_index: u64, predicate: impl Fn(&WireEntry) -> bool) -> LogPosition {
+    /// Returns the last entry after `min_index` that has data. Without one, it returns the position of `min_index`,
+    /// or the base if that is later.
+    pub fn find_last_nonempty(&self, min_index: u64) -> LogPosition {
         let min_index = min_index.max(self.base.index);
-        let index = (min_index + 1..=self.get_last_index()).rev().find(|&index| {
-            self.count_bytes(index - 1, index) > ENTRY_OVERHEAD_BYTES
-                && self.get_stored(index).is_some_and(|stored| predicate(&stored.entry))
-        });
+        let index = (min_index + 1..=self.get_last_index())
+            .rfind(|&index| self.count_bytes(index - 1, index) > ENTRY_OVERHEAD_BYTES);
         self.get_position(index.unwrap_or(min_index)).expect("min_index is within the log")
+    }
+
+    /// Returns the data of the proposals after `index` that are in memory.
+    fn list_data_after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Bytes> {
+        (index.max(self.get_evicted_index()) + 1..=self.get_last_index())
+            .map(|index| self.get_entry(index))
+            .filter(|entry| !entry.is_membership && !entry.data.is_empty())
+            .map(|entry| &entry.data)
+    }
+
+    pub fn find_last_seq(&self, read_seq_range: ReadSeqRange) -> Option<u64> {
+        Some(read_seq_range(self.list_data_after(0).next_back()?)?.1)
+    }
+
+    /// Returns how many records of this log, which ends in the history of `own`, the history of `other` lacks. It is
+    /// `None` if compaction has removed the entries that would show it.
+    pub fn count_records_outside(
+        &self,
+        own: &Membership,
+        other: &Membership,
+        read_seq_range: ReadSeqRange,
+    ) -> Option<u64> {
+        let last_seq = self.find_last_seq(read_seq_range);
+        let end = Fork { history: own.history, last: self.get_last(), last_seq };
+        let (own_fork, other_fork) = own.forks.iter().chain([&end]).rev().find_map(|own_fork| {
+            let other_fork = other.forks.iter().find(|fork| fork.history == own_fork.history);
+            Some((own_fork, other_fork.or((other.history == own_fork.history).then_some(own_fork))?))
+        })?;
+        let shared = std::cmp::min_by_key(other_fork, own_fork, |fork| fork.last.index);
+        // A later leader may have replaced the end of the log that `other` was recovered from.
+        let is_shared =
+            |index: &u64| self.get_position(*index).is_none_or(|own| own.term <= other_fork.last.term);
+        let shared_index = (0..=shared.last.index).rfind(is_shared)?;
+        if shared_index < self.get_evicted_index() {
+            return last_seq?.checked_sub(shared.last_seq.filter(|_| shared_index == shared.last.index)?);
+        }
+        let Some(first_data) = self.list_data_after(shared_index).next() else { return Some(0) };
+        (last_seq? + 1).checked_sub(read_seq_range(first_data)?.0)
     }
 
     pub fn contains(&self, position: LogPosition) -> bool {

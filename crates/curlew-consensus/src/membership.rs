@@ -4,15 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_types::{Epoch, LogIndex, NodeName, Term};
+use curlew_types::{Epoch, Lineage, LogIndex, NodeName, Term};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
+
+/// Starts an encoded configuration, and ends with its format version. Version 1 has no prefix. It starts with a
+/// [`History`], which is never three zeros.
+const FORMAT_PREFIX: [u8; 4] = [0, 0, 0, 2];
 
 /// The random, nonzero id of one data directory in one history. It is never reused.
 pub(crate) type RaftId = u64;
 
 /// One linear history of one cluster. `init` starts the first, and each forced recovery another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct History {
     pub cluster_id: u64,
     pub recovery_count: u64,
@@ -40,12 +44,24 @@ pub(crate) struct LogPosition {
 pub(crate) struct Fork {
     pub history: History,
     pub last: LogPosition,
+    /// The last record up to `last`, if the founder's log showed it.
+    pub last_seq: Option<u64>,
+}
+
+/// What a member becomes once it has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberRole {
+    /// It votes, and counts towards quorums.
+    Voter,
+    /// It holds the data, and is never promoted.
+    Replica,
 }
 
 /// One named member. Its name outlives its Raft ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Member {
     pub address: String,
+    pub role: MemberRole,
     pub voter_id: Option<RaftId>,
     /// The id that replaces `voter_id` once it has caught up.
     pub learner_id: Option<RaftId>,
@@ -59,7 +75,14 @@ pub(crate) struct Member {
 impl Member {
     /// Returns a member that has no Raft id yet.
     pub fn new(address: String, join_index: u64) -> Self {
-        Self { address, voter_id: None, learner_id: None, is_awaited: false, join_index }
+        Self {
+            address,
+            role: MemberRole::Voter,
+            voter_id: None,
+            learner_id: None,
+            is_awaited: false,
+            join_index,
+        }
     }
 }
 
@@ -70,8 +93,12 @@ pub struct MemberInfo<'a> {
     pub name: &'a NodeName,
     /// Its `HOST:PORT` for peers.
     pub address: &'a str,
+    /// What it becomes once it has caught up.
+    pub role: MemberRole,
     /// Whether its current data directory votes.
     pub is_voter: bool,
+    /// Whether a recovery left it out, and it has not rejoined.
+    pub is_lost: bool,
 }
 
 /// The complete configuration that one log entry sets.
@@ -85,7 +112,45 @@ pub struct Membership {
     pub(crate) outgoing_voters: BTreeMap<RaftId, NodeName>,
     /// A name that is also in `members` is a founder whose removal is pending.
     pub(crate) removed_names: BTreeSet<NodeName>,
+    /// Where this history left each of its ancestors, oldest first.
     pub(crate) forks: Vec<Fork>,
+    /// Every epoch that the nodes of this epoch's recovery knew, ancestors included.
+    pub(crate) retired_epochs: BTreeSet<u64>,
+    /// The recovery that started this epoch may have given up acknowledged records.
+    pub(crate) may_have_lost_records: bool,
+}
+
+/// A [`Membership`] in format version 1.
+#[derive(Deserialize)]
+struct MembershipV1 {
+    history: History,
+    position: LogPosition,
+    members: BTreeMap<NodeName, MemberV1>,
+    outgoing_voters: BTreeMap<RaftId, NodeName>,
+    removed_names: BTreeSet<NodeName>,
+    forks: Vec<(History, LogPosition)>,
+}
+
+#[derive(Deserialize)]
+struct MemberV1(String, Option<RaftId>, Option<RaftId>, bool, u64);
+
+impl From<MembershipV1> for Membership {
+    fn from(stored: MembershipV1) -> Self {
+        let MembershipV1 { history, position, members, outgoing_voters, removed_names, forks } = stored;
+        let convert_member = |(name, MemberV1(address, voter_id, learner_id, is_awaited, join_index))| {
+            (name, Member { address, role: MemberRole::Voter, voter_id, learner_id, is_awaited, join_index })
+        };
+        Self {
+            history,
+            position,
+            members: members.into_iter().map(convert_member).collect(),
+            outgoing_voters,
+            removed_names,
+            retired_epochs: forks.iter().map(|(history, _)| history.epoch).collect(),
+            forks: forks.into_iter().map(|(history, last)| Fork { history, last, last_seq: None }).collect(),
+            may_have_lost_records: false,
+        }
+    }
 }
 
 impl Membership {
@@ -94,7 +159,11 @@ impl Membership {
         self.members.iter().map(|(name, member)| MemberInfo {
             name,
             address: &member.address,
+            role: member.role,
             is_voter: member.voter_id.is_some() && member.learner_id.is_none(),
+            is_lost: member.voter_id.is_none()
+                && !member.is_awaited
+                && self.forks.last().is_some_and(|fork| member.join_index == fork.last.index + 1),
         })
     }
 
@@ -103,12 +172,33 @@ impl Membership {
         self.members.contains_key(name).then_some(self.history.cluster_id)
     }
 
+    /// Returns how many epochs since this one's parent may have issued serial keys that its log lacks. It is 0 unless
+    /// a recovery that may have lost records started this epoch.
+    pub fn count_lossy_recoveries(&self) -> u64 {
+        let parent = self.forks.last().filter(|_| self.may_have_lost_records);
+        parent.map_or(0, |fork| self.history.recovery_count.saturating_sub(fork.history.recovery_count))
+    }
+
+    /// Returns this epoch and the retired ones. The empty configuration has none.
+    pub(crate) fn list_epochs(&self) -> impl Iterator<Item = u64> {
+        self.retired_epochs.iter().copied().chain((!self.is_empty()).then_some(self.history.epoch))
+    }
+
+    /// Returns whether `epoch` is this epoch or a retired one.
+    pub(crate) fn contains_epoch(&self, epoch: u64) -> bool {
+        epoch == self.history.epoch || self.retired_epochs.contains(&epoch)
+    }
+
     pub(crate) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a membership is serializable").into()
+        postcard::to_extend(self, FORMAT_PREFIX.to_vec()).expect("a membership is serializable").into()
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().filter(Self::has_valid_ids)
+        let membership = match bytes.strip_prefix(&FORMAT_PREFIX) {
+            Some(body) => postcard::from_bytes(body),
+            None => postcard::from_bytes::<MembershipV1>(bytes).map(Self::from),
+        };
+        membership.ok().filter(Self::has_valid_ids)
     }
 
     /// Returns whether Raft can be started with these ids. It panics on others.
@@ -151,8 +241,17 @@ impl Membership {
     }
 
     /// Returns whether the history still waits for its first voters.
-    pub(crate) fn is_forming(&self) -> bool {
+    pub fn is_forming(&self) -> bool {
         self.members.values().any(|member| member.is_awaited)
+    }
+
+    /// Returns whether the history has its first voters, and so may have taken writes.
+    pub(crate) fn is_formed(&self) -> bool {
+        !self.is_empty() && !self.is_forming()
+    }
+
+    pub(crate) fn awaits(&self, name: &NodeName) -> bool {
+        self.members.get(name).is_some_and(|member| member.is_awaited)
     }
 
     pub(crate) fn get_voters(&self) -> impl Iterator<Item = (RaftId, &NodeName)> + Clone {
@@ -282,6 +381,18 @@ pub struct AppliedState {
 }
 
 impl AppliedState {
+    /// Decodes the metadata of a checkpoint whose configuration has format version 1.
+    pub fn decode_version_1(bytes: &[u8]) -> Result<Self, postcard::Error> {
+        let (index, term, membership): (_, _, MembershipV1) = postcard::from_bytes(bytes)?;
+        Ok(Self { index, term, membership: Arc::new(membership.into()) })
+    }
+
+    /// Returns the epoch that the prefix ends in, with the epochs that it has retired.
+    pub fn get_lineage(&self) -> Lineage {
+        let retired_epochs = self.membership.retired_epochs.iter().copied().map(Epoch).collect();
+        Lineage { cluster_id: self.get_cluster_id(), epoch: self.get_epoch(), retired_epochs }
+    }
+
     /// Returns the epoch that the prefix ends in.
     pub fn get_epoch(&self) -> Epoch {
         Epoch(self.membership.history.epoch)

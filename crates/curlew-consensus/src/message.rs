@@ -1,9 +1,11 @@
 //! The messages between peers. They are our own types, so no protobuf is ever parsed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_protocol::admin::ReadmitReport;
 use curlew_types::NodeName;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -12,9 +14,10 @@ use crate::api::AdminError;
 use crate::checkpoint::Replacement;
 use crate::log::{Fingerprint, build_entry};
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
+use crate::seal::Seal;
 
 /// The version of [`Message`]'s encoding. The transport's handshake must refuse any other.
-pub const MESSAGE_VERSION: u32 = 9;
+pub const MESSAGE_VERSION: u32 = 10;
 
 /// The random id of one run of a node's process.
 pub(crate) type BootId = u64;
@@ -78,10 +81,12 @@ pub(crate) enum Body {
         history: History,
         join_index: u64,
     },
-    /// Asks the addressed boot of a node to start a history.
-    Found {
+    /// A step of an admin operation, for one boot of a node.
+    Command {
         to_boot_id: BootId,
-        reason: FoundingReason,
+        /// The [`Report::sent_at`] of the receiver's report on which the sender acts.
+        observed_at: Duration,
+        command: Command,
     },
     /// Asks the leader to make `change` to the configuration of `version`.
     ChangeRequest {
@@ -89,23 +94,38 @@ pub(crate) enum Body {
         version: MembershipVersion,
         change: MemberChange,
     },
-    ChangeResponse {
+    AdminResponse {
         to_boot_id: BootId,
         request_id: u64,
-        result: Result<(), AdminError>,
+        result: Result<Option<ReadmitReport>, AdminError>,
     },
 }
 
-/// Why a node starts a history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum FoundingReason {
+/// What an admin operation asks of one node. Its sender repeats it until a report or a response shows its effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Command {
     Initialize,
-    /// The operator accepts data loss in order to replace `superseded`.
-    Recover {
-        superseded: History,
-        /// The number of members that have not answered the node that runs the operation.
-        silent_count: usize,
+    /// Seal, with this epoch as the successor.
+    Seal {
+        epoch: u64,
     },
+    StartEpoch(RecoveryPlan),
+    Readmit {
+        request_id: u64,
+    },
+}
+
+/// The epoch that a forced recovery starts on its founder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecoveryPlan {
+    pub history: History,
+    /// The founder's [`Report::log_end`], for which it was chosen.
+    pub log_end: (History, LogPosition),
+    pub term: u64,
+    pub retired_epochs: BTreeSet<u64>,
+    /// The sealed members. The epoch has formed once they all vote.
+    pub awaited_names: BTreeSet<NodeName>,
+    pub may_lose_records: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,7 +273,12 @@ pub(crate) struct Probe {
 pub(crate) struct Report {
     pub to_boot_id: BootId,
     pub probe_sent_at_us: u64,
+    /// The time on the sender's clock.
+    pub sent_at: Duration,
     pub condition: Condition,
+    pub seal: Option<Seal>,
+    /// The seal and the log are on the sender's disk, if it has a WAL.
+    pub is_durable: bool,
     /// The sender knows the prober's boot, and ignores every message of its earlier boots.
     pub knows_boot: bool,
     pub is_leader: bool,
@@ -270,18 +295,10 @@ pub(crate) struct Report {
     pub checkpoint_index: u64,
     /// The checkpoint that the sender needs in place of its data.
     pub replacement: Option<Replacement>,
-    /// See [`crate::rejoin::Rejoin::resumption_position`].
-    pub resumption_position: LogPosition,
-    /// See [`crate::rejoin::Rejoin::protected_write`].
-    pub protected_write: Option<Fork>,
-    /// The age of the history of `membership_key`, if the sender knows it.
-    pub history_age_us: Option<u64>,
-    /// The sender's log shows that this history has taken no write since its recovery.
-    pub is_recovery_unused: bool,
-    /// The age of [`crate::activity::Activity::active_at`] in the history of `log_end`, if the sender knows it.
-    pub activity_age_us: Option<u64>,
-    /// The ages of the start and the end of each known period in which the history of `log_end` had a majority.
-    pub majority_period_ages_us: Vec<(u64, u64)>,
+    /// The forks of the history of `log_end`.
+    pub forks: Vec<Fork>,
+    /// The id of the `recover` that is running on the sender.
+    pub recovery_id: Option<u64>,
     /// Identifies the newest committed configuration that the sender knows of.
     pub membership_key: (History, LogPosition),
     /// That configuration, unless the prober has it.
@@ -292,6 +309,21 @@ pub(crate) struct Report {
     pub is_creating_cluster: bool,
     /// The highest sync count that the sender saw from earlier boots of the prober's id.
     pub remembered_sync_count: Option<(RaftId, u64)>,
+}
+
+impl Report {
+    /// Returns whether the sender may use its Raft id, and is not sealed.
+    pub fn is_participating(&self) -> bool {
+        self.condition.has_valid_id() && self.seal.is_none()
+    }
+
+    pub fn is_acknowledging(&self) -> bool {
+        self.condition.acknowledges() && self.seal.is_none()
+    }
+
+    pub fn get_successor(&self) -> Option<u64> {
+        self.seal.as_ref()?.successor
+    }
 }
 
 impl GroupMessage {

@@ -42,6 +42,8 @@ pub(crate) struct Peers {
     next_reply_probe_at: Duration,
 }
 
+pub(crate) type Views = BTreeMap<NodeName, View>;
+
 /// A node's report about itself.
 #[derive(Clone)]
 pub(crate) struct View {
@@ -148,7 +150,7 @@ impl Consensus {
                 return Some(self.get_now_us());
             }
             let View { sender, report, .. } = self.peers.views.get(name)?;
-            (sender.id == id && report.term == self.raft.term && report.condition.acknowledges())
+            (sender.id == id && report.term == self.raft.term && report.is_acknowledging())
                 .then_some(report.probe_sent_at_us)
         });
         sent_at_us.map(|time_us| Duration::from_micros(time_us).min(self.now))
@@ -201,7 +203,10 @@ impl Consensus {
         Report {
             to_boot_id: self.boot_id,
             probe_sent_at_us: now_us,
+            sent_at: self.now,
             condition: self.condition,
+            seal: self.seal.get_seal().cloned(),
+            is_durable: self.is_seal_durable(),
             knows_boot: true,
             is_leader: self.leadership.is_some(),
             has_read_error: self.rejoin.has_read_error,
@@ -209,15 +214,11 @@ impl Consensus {
             term: self.raft.term,
             log_end: (log_history, self.get_log().get_last()),
             commit_index: self.get_commit_index(),
-            last_significant: self.get_log().find_last_entry(self.get_commit_index(), |_| true),
+            last_significant: self.get_log().find_last_nonempty(self.get_commit_index()),
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
-            resumption_position: self.rejoin.resumption_position,
-            protected_write: self.rejoin.protected_write,
-            history_age_us: self.activity.founded_at.get_age_us(self.newest_membership.history, now_us),
-            is_recovery_unused: self.is_recovery_unused(),
-            activity_age_us: self.activity.active_at.get_age_us(log_history, now_us),
-            majority_period_ages_us: self.activity.majority_periods.list_ages_us(log_history, now_us),
+            forks: self.get_log_end_membership().forks.clone(),
+            recovery_id: self.find_recovery_id(),
             membership_key: self.newest_membership.get_key(),
             membership: None,
             is_creating_cluster: self.is_creating_cluster(),
@@ -250,24 +251,16 @@ impl Consensus {
         if report.to_boot_id != self.boot_id || !is_newest || !self.peers.addresses.contains_key(from) {
             return;
         }
+        self.observe_epochs(&report);
         if report.condition != Condition::Empty {
             if let Some(membership) = &report.membership {
                 self.forget_abandoned_history();
-                if self.protect_writes_from(membership, &report) {
-                    self.learn_membership(membership);
-                }
+                self.learn_membership(membership);
             }
-            self.learn_activity(&report);
             let (history, position) = report.membership_key;
             // A removed voter may be the only node left that knows that its removal committed.
             if self.leadership.is_none() && history == self.get_log_end_membership().history {
                 self.learn_committed_position(position);
-            }
-        }
-        if report.condition.has_valid_id() && report.log_end.0 == self.get_log_end_membership().history {
-            self.rejoin.resumption_position = self.rejoin.resumption_position.max(report.resumption_position);
-            if let Some(write) = report.protected_write {
-                self.protect_write(write);
             }
         }
         if let Some((id, sync_count)) = report.remembered_sync_count {
@@ -332,7 +325,7 @@ impl Consensus {
             } else if newest.history == membership.history {
                 membership.position.index > newest.position.index
             } else if newest.history.cluster_id == cluster_id {
-                self.is_successor(membership)
+                self.is_followed_epoch(membership)
             } else {
                 self.is_preferred_cluster(membership)
             };
@@ -344,7 +337,6 @@ impl Consensus {
     pub(crate) fn set_newest_membership(&mut self, membership: &Arc<Membership>) {
         self.newest_membership = Arc::clone(membership);
         self.membership_learned_at = self.now;
-        self.cancel_deferred_protection(membership.history);
         self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
         for (id, _) in membership.get_ids() {
             self.peers.sync_records.entry(id).or_default();
@@ -455,13 +447,11 @@ impl Consensus {
     }
 
     /// Returns this node's own report, and the recent ones that answer probes sent at or after `since`. A node
-    /// of another cluster or of a rival history counts as silent.
+    /// of another cluster counts as silent.
     pub(crate) fn collect_views(&self, since: Duration) -> BTreeMap<NodeName, View> {
         let own_view = View { sender: self.get_sender(), report: self.build_report(), received_at_us: 0 };
         (self.peers.get_views_since(since.max(self.now.saturating_sub(MAX_REPORT_AGE))))
-            .filter(|(_, view)| {
-                view.report.knows_boot && !self.is_foreign(view) && self.find_rival(view).is_none()
-            })
+            .filter(|(_, view)| view.report.knows_boot && !self.is_foreign(view))
             .map(|(name, view)| (name.clone(), view.clone()))
             .chain([(self.config.name.clone(), own_view)])
             .collect()

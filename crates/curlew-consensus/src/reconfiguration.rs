@@ -9,7 +9,7 @@ use raft::eraftpb::Entry;
 use crate::api::AdminError;
 use crate::consensus::Consensus;
 use crate::log::build_entry;
-use crate::membership::{History, LogPosition, Member, Membership, MembershipVersion, RaftId};
+use crate::membership::{History, LogPosition, Member, MemberRole, Membership, MembershipVersion, RaftId};
 use crate::message::{MemberChange, WireEntry};
 
 /// [`AdminError::InvalidMember`] states this limit.
@@ -65,7 +65,6 @@ impl Consensus {
                 .or_else(|| self.promote_learners())
                 .or_else(|| self.drop_abandoned_learner())
                 .or_else(|| self.remove_removed_founder())
-                .or_else(|| self.is_protection_unrecorded().then(|| Membership::clone(&self.membership)))
         };
         if let Some(next) = next {
             self.propose_membership(next);
@@ -126,8 +125,11 @@ impl Consensus {
         if members.values().any(|member| member.is_awaited && !is_caught_up(member)) {
             return None;
         }
-        let names: Vec<_> =
-            members.iter().filter(|(_, member)| is_caught_up(member)).map(|(name, _)| name.clone()).collect();
+        let names: Vec<_> = members
+            .iter()
+            .filter(|(_, member)| member.role == MemberRole::Voter && is_caught_up(member))
+            .map(|(name, _)| name.clone())
+            .collect();
         (!names.is_empty()).then(|| self.membership.promote_learners(&names))
     }
 
@@ -140,7 +142,12 @@ impl Consensus {
         version: MembershipVersion,
         change: &MemberChange,
     ) -> Option<Result<(), AdminError>> {
-        if !self.can_reconfigure() || !self.membership.has_quorum(|id, _| self.is_responsive(id)) {
+        // A recovered epoch must not form without a member that another command may have sealed since.
+        let is_recovering = self.membership.is_forming() && !self.membership.forks.is_empty();
+        if is_recovering
+            || !self.can_reconfigure()
+            || !self.membership.has_quorum(|id, _| self.is_responsive(id))
+        {
             return None;
         }
         let confirmation_index = self.append_confirmation(request_id)?;

@@ -13,10 +13,11 @@
 //! - Holding the fence, the node votes only in terms above the leader's, so it cannot add a second
 //!   vote to a term that has a leader.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{Branch, NodeName, Term};
+use curlew_types::NodeName;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -24,20 +25,24 @@ use serde::{Deserialize, Serialize};
 use crate::api::Output;
 use crate::checkpoint::{CatchUp, Replacement};
 use crate::consensus::{ApplierProgress, Consensus};
-use crate::founding::{DISCOVERY_DURATION, Views};
+use crate::founding::DISCOVERY_DURATION;
 use crate::group::build_hard_state;
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
-use crate::message::{Body, Condition, Heartbeat};
+use crate::message::{Body, Condition, Heartbeat, Report};
+use crate::peers::Views;
 
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
 
 /// The id of a data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub id: RaftId,
     pub history: History,
     /// A configuration that contains `id`. The id is retired once a later one lacks it.
     pub admitted_version: MembershipVersion,
+    /// The epochs that `history` has retired. The log may not hold an entry of `history` yet.
+    #[serde(skip)]
+    pub retired_epochs: BTreeSet<u64>,
 }
 
 pub(crate) struct Rejoin {
@@ -56,22 +61,10 @@ pub(crate) struct Rejoin {
     /// The end of the log that this boot found.
     pub boot_last_index: u64,
     pub fence_index: u64,
-    /// An upper bound of the log's end when this history last resumed unconfirmed while a present or former member
-    /// was silent. That node may hold a forced recovery from during the outage. The index is `u64::MAX` unless the
-    /// term's leader answered.
-    pub resumption_position: LogPosition,
-    /// A write that a forced recovery lacks although its history's majority outlived the command. It is stored, and
-    /// no history without it replaces this node's data.
-    pub protected_write: Option<Fork>,
-    /// The condition in which a forced recovery found this node, if nothing else is wrong with its id. The node
-    /// returns to it if it turns back to its own history.
-    superseded_condition: Option<Condition>,
-    /// The term of the first leader that this boot has known, or 0 if its history started during this boot.
-    first_leader_term: Option<u64>,
     /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
     unconfirmed_until: Duration,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
-    waiting_since: Duration,
+    pub waiting_since: Duration,
     next_join_at: Duration,
 }
 
@@ -86,10 +79,6 @@ impl Rejoin {
             is_forked: false,
             boot_last_index: 0,
             fence_index: 0,
-            resumption_position: LogPosition::default(),
-            protected_write: None,
-            superseded_condition: None,
-            first_leader_term: None,
             unconfirmed_until: Duration::ZERO,
             waiting_since: Duration::ZERO,
             next_join_at: Duration::ZERO,
@@ -109,23 +98,23 @@ impl Consensus {
         self.needs_maintenance = true;
     }
 
-    /// Returns the branch that this node starts as a leader, unless the last write has at least the returned term.
-    /// An earlier one may precede this boot, so a rollback of all disks may have removed its successors.
-    pub fn get_boot_branch(&self) -> (Branch, Term) {
-        (Branch::from_random(self.boot_id), Term(self.rejoin.first_leader_term.unwrap_or(self.raft.term)))
-    }
-
     /// Returns the cluster that this node's data belongs to.
     pub(crate) fn get_cluster_id(&self) -> Option<u64> {
         let own_history = (!self.membership.is_empty()).then_some(self.membership.history);
-        own_history.or(self.identity.map(|identity| identity.history)).map(|history| history.cluster_id)
+        own_history
+            .or(self.identity.as_ref().map(|identity| identity.history))
+            .map(|history| history.cluster_id)
     }
 
     /// Gives up the stored id. The log stays, in case a forced recovery needs it.
     pub(crate) fn distrust(&mut self, condition: Condition, reason: String) {
         tracing::warn!("this node must rejoin under a new id: {reason}");
         self.condition = condition;
-        (self.rejoin.distrust_reason, self.rejoin.superseded_condition) = (reason, None);
+        self.rejoin.distrust_reason = reason;
+        self.stop_participating();
+    }
+
+    pub(crate) fn stop_participating(&mut self) {
         self.majority_proof_at = None;
         self.catch_up.needed_index = None;
         self.writes.drop_messages_before(u64::MAX);
@@ -135,8 +124,7 @@ impl Consensus {
 
     pub(crate) fn check_remembered_sync_count(&mut self, peer: &NodeName, id: RaftId, sync_count: u64) {
         let found_count = self.writes.boot_sync_count;
-        let condition = self.rejoin.superseded_condition.unwrap_or(self.condition);
-        let is_intact = condition.has_valid_id() || condition == Condition::Copied;
+        let is_intact = self.condition.has_valid_id() || self.condition == Condition::Copied;
         if is_intact && id == self.raft.id && sync_count > found_count {
             let reason =
                 format!("its disk is old: it records {found_count} syncs, but {peer} remembers {sync_count}");
@@ -158,24 +146,17 @@ impl Consensus {
     }
 
     pub(crate) fn maintain_identity(&mut self) {
-        if self.raft.leader_id != raft::INVALID_ID {
-            self.rejoin.first_leader_term.get_or_insert(self.raft.term);
-        }
         let newest = Arc::clone(&self.newest_membership);
-        if let Some(identity) = self.identity
+        if let Some(identity) = &self.identity
             && self.condition.has_valid_id()
+            && newest.history == identity.history
+            && newest.get_version() >= identity.admitted_version
             && !newest.contains_id(identity.id)
-            && self.has_moved_past(identity)
         {
-            let is_same_history = newest.history == identity.history;
-            let cause =
-                if is_same_history { "its id is no longer a member" } else { "a forced recovery took place" };
-            let condition = self.condition;
-            self.distrust(Condition::Damaged, cause.to_owned());
-            self.rejoin.superseded_condition = (!is_same_history).then_some(condition);
+            self.distrust(Condition::Damaged, "its id is no longer a member".to_owned());
         }
-        self.reclaim_id();
         match self.condition {
+            _ if self.seal.is_sealed() => self.join(&newest),
             Condition::Trusted => {
                 if self.raft.leader_id != raft::INVALID_ID && self.raft.commit_to_current_term() {
                     self.rejoin.unconfirmed_until = Duration::ZERO;
@@ -184,34 +165,6 @@ impl Consensus {
             Condition::Quarantined | Condition::CatchingUp => self.maintain_quarantine(),
             Condition::Empty | Condition::Damaged | Condition::Copied => self.join(&newest),
         }
-    }
-
-    /// Takes back an id that was given up for a recovery which this node no longer follows. Its side may have no
-    /// quorum that could admit a new one. The node has been silent and its log is unchanged, as after a pause.
-    fn reclaim_id(&mut self) {
-        if self.identity.is_some_and(|identity| self.newest_membership.contains_id(identity.id))
-            && !self.catch_up.is_installing
-            && let Some(condition) = self.rejoin.superseded_condition.take()
-        {
-            tracing::info!("this node keeps its id: it no longer follows the forced recovery");
-            (self.condition, self.catch_up.replacement) = (condition, None);
-            self.rejoin.waiting_since = self.run_time;
-            self.writes.is_state_changed = true;
-            self.probe_now();
-        }
-    }
-
-    /// Returns whether `newest_membership` is later than the configuration that admitted `identity`. After a restart
-    /// it is at first the stored one, which may be older, or of an ancestor of `identity.history`.
-    fn has_moved_past(&self, identity: Identity) -> bool {
-        let newest = &self.newest_membership;
-        if newest.history == identity.history {
-            return newest.get_version() >= identity.admitted_version;
-        }
-        // An id that holds no entry of its history has promised nothing, and is given up for another's leader.
-        newest.history != self.membership.history
-            || (self.get_log_end_membership().history != identity.history
-                && self.find_reported_leader().is_some())
     }
 
     /// Returns the names in `--peers` that the membership has never had, and that do not answer, if the answering
@@ -229,9 +182,7 @@ impl Consensus {
     pub(crate) fn may_support_log(&self, last: LogPosition) -> bool {
         self.run_time >= self.rejoin.unconfirmed_until
             || (self.get_recent_views().map(|(_, view)| view))
-                .filter(|view| {
-                    view.report.condition.has_valid_id() && self.membership.is_voter(view.sender.id)
-                })
+                .filter(|view| view.report.is_participating() && self.membership.is_voter(view.sender.id))
                 .all(|view| view.report.log_end.1 <= last)
     }
 
@@ -241,16 +192,16 @@ impl Consensus {
         }
         let views = self.collect_views(Duration::ZERO);
         let newest = &self.newest_membership;
-        let get_condition = |id: RaftId, name: &NodeName| {
-            views.get(name).filter(|view| view.sender.id == id).map(|view| view.report.condition)
+        let get_report = |id: RaftId, name: &NodeName| {
+            views.get(name).filter(|view| view.sender.id == id).map(|view| &view.report)
         };
-        if !newest.has_quorum(|id, name| get_condition(id, name).is_some_and(Condition::has_valid_id))
+        if !newest.has_quorum(|id, name| get_report(id, name).is_some_and(Report::is_participating))
             || !self.list_blocking_peers(&views).is_empty()
         {
             // Taking part would not help, and the peers that could expose an old disk have not answered.
             self.rejoin.waiting_since = self.run_time;
         } else if self.run_time >= self.rejoin.waiting_since + self.config.timeouts.quarantine {
-            self.end_quarantine_unconfirmed(&views, "no leader confirmed it in time");
+            self.end_quarantine_unconfirmed("no leader confirmed it in time");
         } else if newest.get_ids().all(|(_, name)| views.contains_key(name))
             // A founder that was rolled back is the only id in its old configuration.
             && newest.members.keys().all(|name| views.contains_key(name))
@@ -258,27 +209,14 @@ impl Consensus {
             && (self.run_time >= DISCOVERY_DURATION || self.config.peers.keys().all(|name| views.contains_key(name)))
             && !views.values().any(|view| view.report.is_leader && self.condition == Condition::CatchingUp)
             && !newest.has_quorum(|id, name| {
-                id != self.raft.id && get_condition(id, name).is_some_and(Condition::acknowledges)
+                id != self.raft.id && get_report(id, name).is_some_and(Report::is_acknowledging)
             })
         {
-            self.end_quarantine_unconfirmed(
-                &views,
-                "every member has answered, and there is no majority without it",
-            );
+            self.end_quarantine_unconfirmed("every member has answered, and there is no majority without it");
         }
     }
 
-    fn end_quarantine_unconfirmed(&mut self, views: &Views, reason: &str) {
-        // A removed node may hold its removal as uncommitted, and a recovery on it keeps that entry's position.
-        let Membership { members, removed_names, .. } = &*self.newest_membership;
-        if !members.keys().chain(removed_names).all(|name| views.contains_key(name)) {
-            let reports = views.values().map(|view| &view.report);
-            let term = reports.clone().map(|report| report.term).max().unwrap_or(0);
-            let leader_report = reports.clone().find(|report| report.is_leader && report.term == term);
-            let index = leader_report.map_or(u64::MAX, |report| report.log_end.1.index);
-            self.rejoin.resumption_position =
-                self.rejoin.resumption_position.max(LogPosition { term, index });
-        }
+    fn end_quarantine_unconfirmed(&mut self, reason: &str) {
         // The voter with the newest log may have a whole quarantine before it, or may be unable to win at all.
         self.rejoin.unconfirmed_until = self.run_time + self.config.timeouts.quarantine * 2;
         self.end_quarantine(reason);
@@ -298,20 +236,16 @@ impl Consensus {
         }
         let replacement =
             self.catch_up.replacement.take().filter(|previous| previous.history == newest.history);
-        let Some(member) = newest.members.get(&self.config.name).filter(|_| !self.is_forked()) else {
-            return;
-        };
+        let is_own_epoch = self.get_own_history().is_none_or(|own| own == newest.history);
+        let may_join =
+            self.seal.may_enter(newest) || (is_own_epoch && !self.seal.is_sealed() && !self.rejoin.is_forked);
+        let Some(member) = newest.members.get(&self.config.name).filter(|_| may_join) else { return };
         if self.explain_cluster_ambiguity().is_some() {
             return;
         }
         if !self.is_log_compatible(newest) {
-            self.catch_up.has_failed_replacement &= replacement.is_some();
-            self.catch_up.replacement = replacement.or_else(|| {
-                tracing::warn!(
-                    "this node's data is not a prefix of the cluster's history, and will be replaced"
-                );
-                Some(Replacement { history: newest.history, min_index: newest.position.index })
-            });
+            let needed = Replacement { history: newest.history, min_index: newest.position.index };
+            self.catch_up.replacement = self.keep_files().map(|_| replacement.unwrap_or(needed));
         } else if member.learner_id != Some(self.rejoin.next_id) {
             if self.now >= self.rejoin.next_join_at
                 && let Some(leader) = self.find_reported_leader()
@@ -338,15 +272,16 @@ impl Consensus {
     /// the rest is either part of that history or of no consequence to it.
     fn is_log_compatible(&self, membership: &Membership) -> bool {
         let (history, last) = (self.get_log_end_membership().history, self.get_log().get_last());
-        let own_history = self.identity.map_or(history, |identity| identity.history);
         // A log can end in an ancestor of its own history, with entries that only a recovery committed.
         // So a shared ancestor proves nothing. Entries of one term, which had one leader, do.
         let is_prefix = |fork: &Fork| {
             fork.history == history && fork.last.term == last.term && last.index <= fork.last.index
         };
+        // A readmitted node's log is never continued, because its kept files are links to it.
         last.index == 0
             || (!self.rejoin.is_forked
-                && (own_history == membership.history || membership.forks.iter().any(is_prefix)))
+                && (self.get_own_history() == Some(membership.history)
+                    || (membership.is_forming() && membership.forks.iter().any(is_prefix))))
     }
 
     pub(crate) fn discard_applied_state(&mut self) {
@@ -368,20 +303,19 @@ impl Consensus {
     pub(crate) fn adopt_next_id(&mut self, membership: &Membership) {
         let id = std::mem::replace(&mut self.rejoin.next_id, draw_raft_id(&mut self.rng));
         tracing::info!(id, epoch = membership.history.epoch, "joining under a new id");
-        self.identity =
-            Some(Identity { id, history: membership.history, admitted_version: membership.get_version() });
+        self.identity = Some(Identity {
+            id,
+            history: membership.history,
+            admitted_version: membership.get_version(),
+            retired_epochs: membership.retired_epochs.clone(),
+        });
         self.condition = Condition::Trusted;
         (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
-        (self.leader_commit_index, self.rejoin.resumption_position) = (0, LogPosition::default());
-        self.rejoin.superseded_condition = None;
-        self.rejoin.protected_write.take_if(|write| !membership.keeps_write(Some(*write)));
-        self.cancel_deferred_protection(membership.history);
-        let member = &membership.members[&self.config.name];
-        if member.is_awaited || member.voter_id == Some(id) {
-            self.rejoin.first_leader_term = Some(0);
-        }
+        self.leader_commit_index = 0;
         self.majority_proof_at = None;
         (self.catch_up.needed_index, self.catch_up.replacement, self.rejoin.is_forked) = (None, None, false);
+        self.kept_files = Default::default();
+        self.maintain_seal();
         self.write_identity();
     }
 }

@@ -60,7 +60,7 @@ impl Consensus {
         // A batch's id holds its term, and must differ from that of the backup's last batch.
         let position = LogPosition { term: backup_term.0 + 1, index: 1 };
         let mut membership = self.draw_first_membership();
-        self.assign_founder(&mut membership, position, &views);
+        self.assign_founder(&mut membership, position, &views.into_keys().collect());
         self.catch_up.is_installing = true;
         Ok(AppliedState {
             index: LogIndex(position.index),

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use curlew_protocol::link::Role;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{LogIndex, NodeName, Term};
+use curlew_types::{Epoch, LogIndex, NodeName, Term};
 use raft::StateRole;
 
-use crate::api::{AdminError, Status};
+use crate::api::Status;
 use crate::consensus::Consensus;
+use crate::epochs::KeptFiles;
 use crate::message::Condition;
+use crate::recovery::Survey;
+use crate::seal::Seal;
 
 impl Consensus {
     /// Returns the state as of the latest input. It does not allocate while the node is ready.
@@ -42,6 +45,8 @@ impl Consensus {
     fn get_role(&self) -> Role {
         match (self.condition, self.raft.state) {
             _ if self.is_removed() => Role::Uninitialized,
+            _ if self.find_blocking_seal().is_some() => Role::Sealed,
+            _ if self.seal.is_sealed() => Role::Recovering,
             (Condition::Empty, _) if !self.is_listed() || self.is_cluster_gone() => Role::Uninitialized,
             (Condition::Trusted, StateRole::Leader) => Role::Leader,
             (Condition::Trusted, StateRole::Follower) if self.raft.promotable() => Role::Follower,
@@ -77,6 +82,7 @@ impl Consensus {
         // A voter that stays in the configuration is not unsettled by another member's replacement.
         let is_promoting = membership.is_joint() && !membership.outgoing_voters.contains_key(&self.raft.id);
         self.condition == Condition::Trusted
+            && !self.seal.is_sealed()
             && membership.is_voter(self.raft.id)
             && !is_promoting
             && self.writes.is_completed(self.writes.promotion_write)
@@ -99,11 +105,17 @@ impl Consensus {
                 "its data directory is of another cluster than {peer} in --peers; correct --peers, \
                  or empty the data directory to make it join"
             ),
-            _ if self.is_forked() => "its log contradicts the cluster's, because a disk was rolled back; it may \
-                 hold acknowledged writes that the cluster lacks, so keep a copy of its data directory, and start \
-                 it on an empty one"
-                .to_owned(),
-            _ if self.is_outnumbered => self.explain_rivalry(true).unwrap_or_default(),
+            _ if let Some(seal) = self.find_blocking_seal() => self.explain_seal(seal),
+            _ if self.rejoin.is_forked && !self.seal.is_sealed() => format!(
+                "its log contradicts the cluster's, because a disk was rolled back; it may hold acknowledged writes \
+                 that the cluster lacks; `curlew member readmit {}` keeps its files, and lets it rejoin",
+                self.config.name
+            ),
+            _ if !self.seal.is_sealed() && self.is_forming_beside_leader() => format!(
+                "its forced recovery has not finished, and the previous epoch has a leader; to give the recovery up, \
+                 run `curlew member readmit {}`",
+                self.config.name
+            ),
             _ if self.writes.is_disk_full => "the disk is full".to_owned(),
             _ if let Some(reason) = self.explain_cluster_ambiguity() => reason,
             Condition::Empty if newest.is_empty() => {
@@ -114,8 +126,8 @@ impl Consensus {
             }
             Condition::Empty if !self.is_listed() => "waiting for `curlew member add`".to_owned(),
             Condition::Empty => format!("joining with an empty disk; {}", self.explain_missing_majority()),
-            _ if self.catch_up.replacement.is_some() && self.catch_up.has_failed_replacement => {
-                "it could not replace its data after a forced recovery, and tries again; without hard links its disk \
+            _ if matches!(self.kept_files, KeptFiles::Failed { .. } | KeptFiles::Requested { has_failed: true }) => {
+                "it could not keep its data after a forced recovery, and tries again; without hard links its disk \
                  needs space for a copy of that data, so free some, or save the data directory elsewhere and empty it"
                     .to_owned()
             }
@@ -123,6 +135,7 @@ impl Consensus {
                 "fetching a checkpoint in place of its data, after a forced recovery; {}",
                 self.explain_missing_majority()
             ),
+            _ if self.seal.is_sealed() => format!("joining a new epoch; {}", self.explain_missing_majority()),
             Condition::Damaged | Condition::Copied => {
                 format!(
                     "rejoining because {}; {}",
@@ -138,7 +151,8 @@ impl Consensus {
             Condition::Trusted if newest.is_forming() => {
                 let awaited = newest.members.iter().filter(|(_, member)| member.is_awaited);
                 let names: Vec<_> = awaited.map(|(name, _)| &**name).collect();
-                format!("a new epoch is starting, and waits for {} to catch up", names.join(", "))
+                let advice = if newest.forks.is_empty() { "" } else { "; if one of them is lost, repeat `curlew recover`" };
+                format!("a new epoch is starting, and waits for {} to catch up{advice}", names.join(", "))
             }
             Condition::Trusted if !self.has_majority() => self.explain_missing_majority(),
             Condition::Trusted if !self.is_settled_voter() => {
@@ -149,11 +163,36 @@ impl Consensus {
         Some(reason)
     }
 
+    /// Returns the seal, unless this node is already entering its successor.
+    fn find_blocking_seal(&self) -> Option<&Seal> {
+        self.seal.get_seal().filter(|_| {
+            let newest = &self.newest_membership;
+            !(self.seal.may_enter(newest) && self.is_listed())
+                || self.find_serving_membership().is_some_and(|serving| serving.history != newest.history)
+        })
+    }
+
+    fn explain_seal(&self, seal: &Seal) -> String {
+        let (name, own) = (&self.config.name, self.get_own_history());
+        let cause =
+            match seal.formed_histories.iter().rfind(|history| own.is_some_and(|own| own != **history)) {
+                Some(history) => {
+                    format!("a forced recovery started epoch {} without it", Epoch(history.epoch))
+                }
+                None => "a forced recovery has begun".to_owned(),
+            };
+        let advice = match self.find_serving_membership() {
+            Some(_) => format!("`curlew member readmit {name}` keeps its files, and lets it rejoin"),
+            None => format!(
+                "run `curlew member readmit {name}` once it reaches a leader; if no epoch has one, \
+                 run `curlew recover --accept-data-loss`"
+            ),
+        };
+        format!("sealed, because {cause}; {advice}")
+    }
+
     fn explain_missing_majority(&self) -> String {
         let views = self.collect_views(Duration::ZERO);
-        if let Some(reason) = self.explain_rivalry(false) {
-            return reason;
-        }
         let blocking_names = Vec::from_iter(self.list_blocking_peers(&views).into_iter().map(|name| &**name));
         if !blocking_names.is_empty() {
             return format!(
@@ -162,20 +201,23 @@ impl Consensus {
                 blocking_names.join(", ")
             );
         }
-        let silent_names = self.list_silent_names(&views).join(", ");
+        let silent_names = self.list_silent_names(&views);
         let foreign_names = self.list_foreign_names().join(", ");
-        match self.choose_recovery_founder(&views) {
-            Err(AdminError::RecoveryNotNeeded) => "waiting for a leader".to_owned(),
-            Err(error @ (AdminError::ReadError(_) | AdminError::OtherRelease(_))) => error.to_string(),
+        let survey = Survey::new(&views, &self.newest_membership, self.list_incompatible_names());
+        match survey.choose_founder(None) {
+            _ if survey.has_working_epoch() => "waiting for a leader".to_owned(),
+            _ if let Err(error) = survey.check_readability() => error.to_string(),
             _ if !foreign_names.is_empty() => format!(
                 "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
                  give each node its own data directory, or empty those of the cluster that is not needed"
             ),
             _ if !silent_names.is_empty() => format!(
-                "no intact majority is reachable, with no answer from {silent_names}; \
-                 if they are lost for good, run `curlew recover --accept-data-loss`"
+                "no intact majority is reachable, with no answer from {}; \
+                 if they are lost for good, run `curlew recover --accept-data-loss --lost {}`",
+                silent_names.join(", "),
+                silent_names.join(",")
             ),
-            Ok(_) if self.has_complete_logs(&views) => {
+            Ok(_) if survey.has_complete_logs(&self.newest_membership) => {
                 "a majority runs on copied files, which may be old; if \
                  they are the latest files of every member, run `curlew recover --accept-data-loss`"
                     .to_owned()

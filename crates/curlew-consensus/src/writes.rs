@@ -10,16 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Output, StartError, WriteId};
 use crate::consensus::Consensus;
-use crate::membership::{Fork, LogPosition, RaftId};
+use crate::membership::{LogPosition, RaftId};
 use crate::message::{Condition, GroupMessage};
 use crate::peers::SyncRecord;
 use crate::rejoin::Identity;
+use crate::seal::Seal;
 
-const STATE_VERSION: u8 = 1;
-/// The version of a state with `is_forked`. It has the same fields.
-const FORKED_STATE_VERSION: u8 = 2;
-/// The version of a state with a `protected_write`. `is_forked` and that write follow the other fields.
-const PROTECTED_STATE_VERSION: u8 = 3;
+/// Versions 1 to 3 lack the retired epochs and the seal. Version 2 implies `is_forked`, and version 3 appends it.
+const STATE_VERSION: u8 = 4;
 /// How often a write of entries also refreshes the commit index and the peers' sync counts.
 const STATE_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// How long entries that the leader does not wait for are collected into one write.
@@ -27,18 +25,17 @@ const MAX_WRITE_DEFERRAL: Duration = Duration::from_millis(8);
 pub(crate) const DATA_KIND: u8 = 0;
 pub(crate) const MEMBERSHIP_KIND: u8 = 1;
 
-/// The WAL's state bytes, after one byte of `STATE_VERSION`.
+/// The WAL's state bytes, after one byte of `STATE_VERSION`. The skipped fields follow the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredState {
     pub identity: Identity,
     /// The id failed a check. More syncs must not make it pass the next time.
     pub is_distrusted: bool,
-    /// The log has contradicted a leader's. The version byte stores this.
+    /// The log has contradicted a leader's.
     #[serde(skip)]
     pub is_forked: bool,
-    /// See [`crate::rejoin::Rejoin::protected_write`].
     #[serde(skip)]
-    pub protected_write: Option<Fork>,
+    pub seal: Option<Seal>,
     pub term: u64,
     pub vote: RaftId,
     /// A lower bound.
@@ -49,21 +46,24 @@ pub(crate) struct StoredState {
 
 impl StoredState {
     fn encode(&self) -> Bytes {
-        let version = if self.is_forked { FORKED_STATE_VERSION } else { STATE_VERSION };
-        let bytes = match self.protected_write {
-            Some(write) => postcard::to_extend(&(self, self.is_forked, write), vec![PROTECTED_STATE_VERSION]),
-            None => postcard::to_extend(self, vec![version]),
-        };
-        bytes.expect("the state is serializable").into()
+        let fields = (self, self.is_forked, &self.identity.retired_epochs, &self.seal);
+        postcard::to_extend(&fields, vec![STATE_VERSION]).expect("the state is serializable").into()
     }
 
     /// Returns `None` for bytes that are not a state.
     pub fn decode(bytes: &[u8]) -> Result<Option<Self>, StartError> {
         let state = match bytes.split_first() {
-            Some((&version @ (STATE_VERSION | FORKED_STATE_VERSION), rest)) => postcard::from_bytes(rest)
-                .map(|state| Self { is_forked: version == FORKED_STATE_VERSION, ..state }),
-            Some((&PROTECTED_STATE_VERSION, rest)) => postcard::from_bytes(rest)
-                .map(|(state, is_forked, write)| Self { is_forked, protected_write: Some(write), ..state }),
+            Some((&version @ (1 | 2), rest)) => {
+                postcard::from_bytes(rest).map(|state| Self { is_forked: version == 2, ..state })
+            }
+            Some((3, rest)) => {
+                postcard::from_bytes(rest).map(|(state, is_forked)| Self { is_forked, ..state })
+            }
+            Some((&STATE_VERSION, rest)) => {
+                postcard::from_bytes(rest).map(|(state, is_forked, retired_epochs, seal): (Self, _, _, _)| {
+                    Self { identity: Identity { retired_epochs, ..state.identity }, is_forked, seal, ..state }
+                })
+            }
             Some((&version, _)) => return Err(StartError::UnknownStateVersion(version)),
             None => return Ok(None),
         };
@@ -302,12 +302,11 @@ impl Consensus {
         }
         self.writes.deferred_until = None;
         let Some(identity) =
-            self.identity.filter(|_| !self.writes.is_wal_abandoned && self.has_unwritten_changes())
+            self.identity.as_ref().filter(|_| !self.writes.is_wal_abandoned && self.has_unwritten_changes())
         else {
             return;
         };
         let id = self.writes.get_next_id();
-        let protected_write = self.get_stored_protection();
         let is_vote_changed = !self.is_vote_written();
         let (writes, log) = (&mut self.writes, self.raft.store());
         if is_vote_changed {
@@ -334,10 +333,10 @@ impl Consensus {
         let state = needs_state.then(|| {
             writes.next_state_refresh_at = self.now + STATE_REFRESH_INTERVAL;
             let state = StoredState {
-                identity,
+                identity: identity.clone(),
                 is_distrusted: self.condition == Condition::Damaged,
                 is_forked: self.rejoin.is_forked,
-                protected_write,
+                seal: self.seal.get_seal().cloned(),
                 term: self.raft.term,
                 vote: self.raft.vote,
                 commit_index: self.raft.raft_log.committed,

@@ -20,8 +20,13 @@ const NODE_NAMES: [&str; 3] = ["n1", "n2", "n3"];
 
 fn start_consensus(index: usize, log: StoredLog) -> Result<Consensus, StartError> {
     let peers = NODE_NAMES.map(|name| (NodeName::from(name), format!("{name}:1"))).into();
-    let config =
-        Config { name: NODE_NAMES[index].into(), peers, seed: index as u64, timeouts: Timeouts::default() };
+    let config = Config {
+        name: NODE_NAMES[index].into(),
+        peers,
+        seed: index as u64,
+        timeouts: Timeouts::default(),
+        read_seq_range: |_| None,
+    };
     Consensus::new(config, log, LocalCheckpoint::Absent, Duration::ZERO)
 }
 

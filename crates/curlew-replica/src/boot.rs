@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checkpointer::{LoadCheckpointError, Replacement, summarize_checkpoint};
-use crate::driver::CheckpointSummary;
+use crate::driver::{CheckpointSummary, read_seq_range};
 use crate::{Applier, Checkpointer, Driver, LogWriter, Outbox, ReplicaConfig};
 
 /// Why a node cannot start. Damage is not among the reasons: a damaged node starts, and repairs itself.
@@ -67,7 +67,7 @@ pub fn boot_from_disk(
     let (wal, log) = StoredLog::split(Wal::open_with_limit(Arc::clone(&disk), config.wal, limit)?);
     let mut random = ChaCha8Rng::from_seed(config.derive_seed("consensus"));
     let (name, peers, timeouts) = (config.name.clone(), config.peers.clone(), config.timeouts);
-    let consensus_config = Config { name, peers, seed: random.random(), timeouts };
+    let consensus_config = Config { name, peers, seed: random.random(), timeouts, read_seq_range };
     let consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
     Ok(StorageMachines {
         driver: Driver::new(consensus, summary, config, random.random()),

@@ -77,8 +77,6 @@ pub struct Overlay {
     /// The size of the last record.
     last_record_bytes: usize,
     /// The size limit after the last record.
-    pub(crate) recorded_size_limit: SizeLimit,
-    /// The limit that new records are checked against. See [`Self::set_effective_size_limit`].
     pub(crate) size_limit: SizeLimit,
     /// Whether the last pending record is a deploy, whose effects the overlay does not show.
     is_deploy_pending: bool,
@@ -98,7 +96,6 @@ impl Overlay {
     pub fn new(base: Version) -> Self {
         Self {
             time_ms: base.time_ms(),
-            recorded_size_limit: base.size_limit(),
             size_limit: base.size_limit(),
             roots: RootIndex::new(base.seq()),
             deploy_seq: base.get_deploy_seq(),

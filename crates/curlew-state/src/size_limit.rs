@@ -161,19 +161,12 @@ impl Overlay {
             <= (max_data_bytes / REVOCATION_RESERVE_DIVISOR).max(MIN_REVOCATION_RESERVE_BYTES)
     }
 
-    /// Checks the data growth of further records against `limit`, without adding a record. Only the leader makes
-    /// that check, so applying those records does not depend on `limit`.
-    pub fn set_effective_size_limit(&mut self, limit: SizeLimit) {
-        self.size_limit = limit;
-    }
-
     /// Adds a record that sets the size limit to `limit`, unless it is that already.
     ///
     /// # Panics
     /// If a deploy is pending.
     pub fn commit_size_limit(&mut self, time_ms: u64, limit: SizeLimit) {
-        self.set_effective_size_limit(limit);
-        if std::mem::replace(&mut self.recorded_size_limit, limit) != limit {
+        if std::mem::replace(&mut self.size_limit, limit) != limit {
             self.effects.push(&Effect::SetSizeLimit(limit));
             self.append_record(time_ms, &Origin::Time, &Ok(Payload::NULL));
         }

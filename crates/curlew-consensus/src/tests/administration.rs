@@ -5,6 +5,7 @@ use curlew_types::Term;
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::node::Node;
+use super::operator::{run_recovery, start_recovery};
 use crate::message::Condition;
 use crate::{AdminError, Consensus};
 
@@ -297,7 +298,7 @@ fn recovery_does_not_wait_for_a_node_of_another_cluster() {
         let reason = cluster.get_status(index).not_ready_reason.unwrap();
         assert!(reason.contains(&format!("another cluster's data is on {foreign_name}")), "{reason}");
     }
-    assert_eq!(cluster.run_admin(0, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, 0, &[1, 2]), Ok(()));
     cluster.commit(1);
 }
 
@@ -344,7 +345,7 @@ fn recovery_is_neither_advised_nor_allowed_while_members_run_another_release() {
     let mut cluster = Cluster::start(3, 1);
     cluster.isolate(&[0]);
     cluster.run_for(seconds(2));
-    let id = cluster.start_admin(0, Consensus::recover);
+    let id = start_recovery(&mut cluster, 0, &[1, 2], None);
     for _ in 0..12 {
         cluster.call(0, |consensus, now| consensus.handle_incompatible_peer(now, get_name(1)));
         cluster.run_for(milliseconds(250));

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_protocol::admin::ReadmitReport;
 use curlew_storage::{LogEntry, StorageError, Wal};
 use curlew_types::{Epoch, LogIndex, NodeName};
 use rand::{Rng, SeedableRng};
@@ -12,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::node::{Checkpoint, Node, Process, State, WAL_CONFIG};
 use crate::founding::DISCOVERY_DURATION;
-use crate::membership::{Fork, History, LogPosition, RaftId};
+use crate::membership::{History, LogPosition, RaftId};
 use crate::message::{Body, Condition, GroupMessage};
 use crate::{AdminError, Consensus, Message, Output, Status};
 
@@ -51,6 +52,7 @@ enum Event {
     Fetched(State),
     Installed(State),
     Discarded,
+    FilesKept(String),
 }
 
 pub struct Cluster {
@@ -69,14 +71,15 @@ pub struct Cluster {
     pub link_bytes_per_s: f64,
     pub blocked_links: BTreeSet<(usize, usize)>,
     pub filter: Filter,
+    /// The steps of admin operations to this node are held like those of [`Route::Hold`].
+    pub held_command_target: Option<usize>,
     pub transfer_duration: Duration,
     held_messages: Vec<(usize, usize, Vec<u8>)>,
     link_busy_until: BTreeMap<(usize, usize, bool), Duration>,
 
     /// The state hash after each committed entry, by `get_history_key` and index.
     pub hashes: BTreeMap<(u64, LogIndex), u64>,
-    /// The history and position of each accepted proposal.
-    pub proposals: Vec<Fork>,
+    proposal_count: u64,
     /// Entries may be lost, so only nodes of the same epoch must agree, and barriers are not checked.
     pub accepts_data_loss: bool,
     /// A rolled-back node took part without a leader's confirmation, and a leader then contradicted what that node
@@ -93,6 +96,7 @@ pub struct Cluster {
     pending_barriers: BTreeMap<u64, LogIndex>,
     pub barrier_results: BTreeMap<u64, LogIndex>,
     pub admin_results: BTreeMap<u64, Result<(), AdminError>>,
+    pub readmit_reports: BTreeMap<u64, ReadmitReport>,
     /// How often each recovery path and each kind of message occurred.
     pub counts: BTreeMap<&'static str, u64>,
 }
@@ -120,11 +124,12 @@ impl Cluster {
             link_bytes_per_s: f64::INFINITY,
             blocked_links: BTreeSet::new(),
             filter: Box::new(|_, _, _| Route::Deliver),
+            held_command_target: None,
             transfer_duration: milliseconds(50),
             held_messages: Vec::new(),
             link_busy_until: BTreeMap::new(),
             hashes: BTreeMap::new(),
-            proposals: Vec::new(),
+            proposal_count: 0,
             accepts_data_loss: false,
             is_outside_fault_model: false,
             forgotten_promises: Vec::new(),
@@ -134,6 +139,7 @@ impl Cluster {
             pending_barriers: BTreeMap::new(),
             barrier_results: BTreeMap::new(),
             admin_results: BTreeMap::new(),
+            readmit_reports: BTreeMap::new(),
             counts: BTreeMap::new(),
         };
         (0..node_count).for_each(|_| _ = cluster.add_node(0..node_count));
@@ -252,7 +258,7 @@ impl Cluster {
     }
 
     fn get_history_key(&self, index: usize) -> u64 {
-        let identity = self.get_process(index).consensus.identity.filter(|_| self.accepts_data_loss);
+        let identity = self.get_process(index).consensus.identity.as_ref().filter(|_| self.accepts_data_loss);
         identity.map_or(0, |identity| identity.history.epoch)
     }
 
@@ -271,15 +277,13 @@ impl Cluster {
 
     /// Proposes unique data at a node, if it is writable.
     pub fn propose(&mut self, index: usize) -> Option<LogIndex> {
-        let data = Bytes::from(self.draw_id().to_le_bytes().repeat(8));
-        let proposal = self.call(index, |consensus, now| {
+        let data = Bytes::from((self.proposal_count + 1).to_le_bytes().repeat(8));
+        let log_index = self.call(index, |consensus, now| {
             let writable = consensus.get_status().writable?;
-            let index = consensus.propose(now, writable.term, writable.generation, data).ok()?;
-            let last = LogPosition { term: writable.term.0, index: index.0 };
-            Some(Fork { history: consensus.membership.history, last })
+            consensus.propose(now, writable.term, writable.generation, data).ok()
         })??;
-        self.proposals.push(proposal);
-        Some(LogIndex(proposal.last.index))
+        self.proposal_count += 1;
+        Some(log_index)
     }
 
     /// Commits `entry_count` entries, one after the other.
@@ -460,9 +464,17 @@ impl Cluster {
             }
             Event::Installed(state) => {
                 let is_replacement = consensus.catch_up.replacement.is_some();
+                assert!(
+                    !is_replacement || std::mem::take(&mut process.has_kept_files),
+                    "n{index} replaced its data without keeping it"
+                );
                 consensus.install_checkpoint(now, &state.applied);
                 process.state = state;
                 self.count(if is_replacement { "state replaced" } else { "checkpoint installed" });
+            }
+            Event::FilesKept(label) => {
+                process.has_kept_files = node.can_keep_files;
+                consensus.handle_files_kept(now, node.can_keep_files.then_some(label));
             }
             Event::Discarded => {
                 node.checkpoint = Checkpoint::Absent;
@@ -629,7 +641,12 @@ impl Cluster {
                     .retain(|_, (target, _, event)| *target != index || !matches!(event, Event::Fetched(_)));
                 self.schedule(milliseconds(20), index, Event::Discarded);
             }
-            Output::AdminResult { id, result } => assert_eq!(self.admin_results.insert(id, result), None),
+            Output::AdminResult { id, result } => {
+                let result =
+                    result.map(|report| self.readmit_reports.extend(report.map(|report| (id, report))));
+                assert_eq!(self.admin_results.insert(id, result), None);
+            }
+            Output::KeepFiles { label } => self.schedule(milliseconds(5), index, Event::FilesKept(label)),
             Output::FetchCheckpoint { .. } | Output::Peers(_) => {}
         }
     }
@@ -664,7 +681,8 @@ impl Cluster {
             }
             _ => {}
         }
-        let route = (self.filter)(from, to, group_message);
+        let is_held = self.held_command_target == Some(to) && matches!(message.body, Body::Command { .. });
+        let route = if is_held { Route::Hold } else { (self.filter)(from, to, group_message) };
         let is_lost = to >= self.nodes.len()
             || self.blocked_links.contains(&(from, to))
             || self.rng.random_bool(self.loss_rate);

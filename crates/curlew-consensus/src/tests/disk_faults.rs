@@ -7,7 +7,8 @@ use curlew_storage::{LogEntry, Wal, WalBatch, WalContents};
 use curlew_types::{LogIndex, Term};
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
-use super::node::{Checkpoint, State, WAL_CONFIG};
+use super::node::{Checkpoint, State, WAL_CONFIG, read_seq_range};
+use super::operator::{readmit_member, run_recovery};
 use crate::message::{Condition, GroupMessage};
 use crate::{
     AdminError, CheckpointRefused, Config, Consensus, LocalCheckpoint, StartError, StoredLog, Timeouts,
@@ -295,7 +296,8 @@ fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
     let node = &cluster.nodes[0];
     let open_log = || StoredLog::split(Wal::open(node.disk.to_shared(), WAL_CONFIG).unwrap());
     let start_from = |name, timeouts, log| {
-        let config = Config { name: get_name(name), peers: node.peers.clone(), seed: 1, timeouts };
+        let config =
+            Config { name: get_name(name), peers: node.peers.clone(), seed: 1, timeouts, read_seq_range };
         Consensus::new(config, log, LocalCheckpoint::Absent, Duration::ZERO).err()
     };
     let start = |name, timeouts| start_from(name, timeouts, open_log().1);
@@ -393,7 +395,7 @@ fn cluster_moved_to_new_disks_waits_for_recover_and_loses_nothing() {
     move_to_new_disk(&mut cluster, absent);
     cluster.run_for(seconds(20));
     assert!((0..5).all(|index| get_reason(&cluster, index).contains("a majority runs on copied files")));
-    assert_eq!(cluster.run_admin(c, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, c, &[]), Ok(()));
     cluster.wait_until_converged();
     assert_ne!(cluster.get_epoch(leader), epoch);
     assert_eq!(["state discarded", "state replaced"].map(|path| cluster.get_count(path)), [0, 0]);
@@ -444,7 +446,7 @@ fn check_move_keeps_removal(is_acknowledged: bool) {
     let is_unknown = (0..3).all(|index| is_member(&cluster, index));
     assert_eq!(is_unknown, !is_acknowledged, "only an acknowledged removal is known to have committed");
 
-    assert_eq!(cluster.run_admin(0, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, 0, &[]), Ok(()));
     cluster.run_for(seconds(20));
     assert_ne!(cluster.get_epoch(leader), epoch);
     assert!((0..2).all(|index| cluster.is_ready(index) && !is_member(&cluster, index)));
@@ -454,7 +456,7 @@ fn check_move_keeps_removal(is_acknowledged: bool) {
 #[test]
 fn lost_majority_needs_recover_and_a_returning_node_replaces_its_state() {
     let (mut cluster, [leader, wiped, survivor]) = start_cluster();
-    assert_eq!(cluster.run_admin(wiped, Consensus::recover), Err(AdminError::RecoveryNotNeeded));
+    assert_eq!(run_recovery(&mut cluster, wiped, &[]), Err(AdminError::RecoveryNotNeeded));
     let epoch = cluster.get_epoch(leader);
     cluster.isolate(&[survivor]);
     cluster.commit(5);
@@ -466,9 +468,10 @@ fn lost_majority_needs_recover_and_a_returning_node_replaces_its_state() {
     assert!(get_reason(&cluster, survivor).contains("curlew recover --accept-data-loss"));
 
     cluster.accepts_data_loss = true;
-    assert_eq!(cluster.run_admin(wiped, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, wiped, &[leader]), Ok(()));
     cluster.commit(1);
     cluster.restart(leader);
+    assert_eq!(readmit_member(&mut cluster, wiped, leader).unwrap().missing_record_count, Some(5));
     cluster.wait_until_converged();
     assert_ne!(cluster.get_epoch(leader), epoch);
     assert_eq!(cluster.get_count("state replaced"), 1);
@@ -493,7 +496,7 @@ fn history_whose_founder_is_lost_does_not_block_the_next_recovery() {
     wipe(&mut cluster, empty);
     // Only the empty node ever hears of the new history, which even gets as far as taking writes.
     cluster.isolate(&[empty]);
-    assert_eq!(cluster.run_admin(founder, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, founder, &[empty, survivor]), Ok(()));
     cluster.commit(1);
     cluster.nodes[founder].sync_latency = seconds(3600);
     cluster.heal();
@@ -501,7 +504,7 @@ fn history_whose_founder_is_lost_does_not_block_the_next_recovery() {
     cluster.nodes[founder].wipe();
 
     cluster.restart(survivor);
-    assert_eq!(cluster.run_admin(survivor, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, survivor, &[founder]), Ok(()));
     cluster.commit(1);
     cluster.wait_until_converged();
 }
@@ -539,7 +542,7 @@ fn confirmed_node_does_not_vote_before_it_has_caught_up() {
 
 #[test]
 fn learner_of_a_lost_history_returns_to_the_live_one() {
-    let (mut cluster, [_, _, _, a, b]) = start_cluster();
+    let (mut cluster, [majority @ .., a, b]) = start_cluster::<5>();
     cluster.accepts_data_loss = true;
     let epoch = cluster.get_epoch(a);
     cluster.isolate(&[a, b]);
@@ -548,13 +551,16 @@ fn learner_of_a_lost_history_returns_to_the_live_one() {
         Some(GroupMessage::Append { .. }) if to == a || to == b => Route::Drop,
         _ => Route::Deliver,
     });
-    assert_eq!(cluster.run_admin(a, Consensus::recover), Ok(()));
+    assert_eq!(run_recovery(&mut cluster, a, &majority), Ok(()));
     cluster.run_for(seconds(1));
     let (founder, learner) =
         if cluster.get_process(a).consensus.leadership.is_some() { (a, b) } else { (b, a) };
     wipe(&mut cluster, founder);
     cluster.restart(learner);
     cluster.heal();
+    cluster.run_for(seconds(5));
+    assert!(get_reason(&cluster, learner).contains("curlew member readmit"), "{}", cluster.describe());
+    readmit_member(&mut cluster, majority[0], learner).unwrap();
     cluster.commit(1);
     cluster.wait_until_converged();
     // Its state could have held entries that only the lost history committed.

@@ -6,7 +6,7 @@ use curlew_types::Term;
 use super::administration::remove_member;
 use super::cluster::{Cluster, get_name, seconds};
 use super::disk_faults::{get_reason, wipe};
-use super::histories::recover_on;
+use super::operator::recover_on;
 use crate::AdminError;
 
 /// Returns a cluster of three nodes that was recovered on n0 alone.

@@ -1,6 +1,5 @@
 //! Tests that run whole clusters of [`crate::Consensus`] on simulated disks and a simulated network.
 
-mod activity;
 mod administration;
 mod cluster;
 mod decoding;
@@ -10,7 +9,9 @@ mod handovers;
 mod histories;
 mod interrupted_recoveries;
 mod node;
+mod operator;
 mod random_faults;
 mod replication;
 mod rollbacks;
+mod sealing;
 mod slow_environments;

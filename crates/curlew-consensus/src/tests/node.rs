@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_storage::{DiskImage, MemoryDisk, Wal, WalConfig};
 use curlew_types::NodeName;
 
@@ -15,11 +16,18 @@ use crate::{
 
 pub const WAL_CONFIG: WalConfig = WalConfig { initial_segment_bytes: 8 << 10, max_segment_bytes: 32 << 10 };
 
+/// The harness starts each proposal with its number.
+pub fn read_seq_range(data: &Bytes) -> Option<(u64, u64)> {
+    let seq = u64::from_le_bytes(*data.first_chunk()?);
+    Some((seq, seq))
+}
+
 /// The replicated state: a hash of every applied entry.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     pub applied: AppliedState,
     pub hash: u64,
+    pub last_seq: u64,
 }
 
 impl State {
@@ -31,6 +39,7 @@ impl State {
             EntryPayload::Data(data) => {
                 assert_ne!(self.applied.get_epoch().0, 0, "data was committed before the first epoch");
                 data.hash(&mut hasher);
+                self.last_seq = read_seq_range(data).map_or(0, |(_, last)| last);
             }
             EntryPayload::Epoch(epoch) => assert_eq!(*epoch, self.applied.get_epoch()),
             EntryPayload::Empty => {}
@@ -64,6 +73,7 @@ pub struct Node {
     pub start_count: u64,
     pub sync_latency: Duration,
     pub apply_latency: Duration,
+    pub can_keep_files: bool,
     pub paused_until: Duration,
     /// The disk was rolled back in place, and no leader has caught the node up since.
     pub is_rolled_back: bool,
@@ -80,6 +90,7 @@ pub struct Process {
     pub unsynced_write: Option<WriteId>,
     pub is_sync_scheduled: bool,
     pub is_fetching: bool,
+    pub has_kept_files: bool,
     pub timer_at: Option<Duration>,
 }
 
@@ -94,6 +105,7 @@ impl Node {
             start_count: 0,
             sync_latency: Duration::from_millis(1),
             apply_latency: Duration::from_micros(100),
+            can_keep_files: true,
             paused_until: Duration::ZERO,
             is_rolled_back: false,
             promised: Default::default(),
@@ -113,6 +125,7 @@ impl Node {
             peers: self.peers.clone(),
             seed,
             timeouts: Timeouts::default(),
+            read_seq_range,
         };
         self.start_count += 1;
         self.paused_until = Duration::ZERO;
@@ -125,6 +138,7 @@ impl Node {
             unsynced_write: None,
             is_sync_scheduled: false,
             is_fetching: false,
+            has_kept_files: false,
             timer_at: None,
         });
     }

@@ -8,9 +8,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::cluster::{Cluster, get_name, milliseconds, parse_name, seconds};
+use super::cluster::{Cluster, get_name, milliseconds, seconds};
 use super::node::{Checkpoint, Image};
-use crate::membership::{Fork, LogPosition, Membership};
+use super::operator::{list_unreachable, readmit_member, recover_as_advised, start_recovery};
 use crate::{AdminError, Consensus};
 
 const DEFAULT_SEED_COUNT: u64 = 60;
@@ -107,8 +107,21 @@ impl Run {
                     consensus.remove_member(now, id, get_name(index))
                 });
             }
-            25 | 26 if self.severity == Severity::ForcedRecoveries => {
-                _ = cluster.start_admin(index, Consensus::recover)
+            25 | 26
+                if self.severity == Severity::ForcedRecoveries && cluster.nodes[index].process.is_some() =>
+            {
+                let (lost, from) =
+                    (list_unreachable(cluster, index), cluster.rng.random_bool(0.3).then_some(any_index));
+                start_recovery(cluster, index, &lost, from);
+                if cluster.rng.random_bool(0.5) {
+                    // The next faults then hit the steps after the survey.
+                    self.run_load(milliseconds(1900));
+                }
+            }
+            27 if self.severity == Severity::ForcedRecoveries => {
+                cluster.start_admin(index, |consensus, now, id| {
+                    consensus.readmit_member(now, id, get_name(any_index))
+                });
             }
             24 => _ = cluster.call(index, Consensus::begin_shutdown),
             _ => cluster.latency.end = cluster.latency.start + duration / 20,
@@ -151,70 +164,19 @@ fn heal_transient_faults(cluster: &mut Cluster) {
     }
 }
 
-/// Returns the term of node `index`'s uncommitted resumption record: a repetition of its committed configuration,
-/// directly before a write that the harness proposed. That write may have been acknowledged.
-fn find_resumption_term(cluster: &Cluster, index: usize) -> Option<u64> {
-    let consensus = &cluster.get_process(index).consensus;
-    let (committed, logged) = (&*consensus.membership, &**consensus.get_log_end_membership());
-    let is_repetition = logged.position > committed.position
-        && *logged == Membership { position: logged.position, ..committed.clone() };
-    let last = LogPosition { index: logged.position.index + 1, ..logged.position };
-    (is_repetition && cluster.proposals.contains(&Fork { history: logged.history, last }))
-        .then_some(last.term)
-}
-
-/// Checks that two nodes need an operator: their histories differ, and neither was recovered from a log that held
-/// the other's committed configuration and its protected write. That write counts only if the harness has proposed one
-/// up to it that the recovery lacks. An uncommitted resumption record counts too, if the recovery lacks its whole term.
-pub(super) fn check_rivalry(cluster: &Cluster, indexes: [usize; 2]) {
-    let [first, second] = indexes.map(|index| cluster.get_status(index).membership);
-    assert_ne!(first.history, second.history, "{indexes:?} are rivals in one history");
-    for (recovered, other, other_index) in [(&first, &second, indexes[1]), (&second, &first, indexes[0])] {
-        let protected_write = cluster.get_process(other_index).consensus.rejoin.protected_write;
-        let protected_write = protected_write.filter(|write| {
-            let is_missing = |proposal: &Fork| {
-                proposal.history == other.history
-                    && proposal.last <= write.last
-                    && !recovered.keeps_write(Some(*proposal))
-            };
-            write.history == other.history && cluster.proposals.iter().any(is_missing)
-        });
-        let position = protected_write.map_or(other.position, |write| write.last.max(other.position));
-        for fork in recovered.forks.iter().filter(|fork| fork.history == other.history) {
-            let is_kept = position.index <= fork.last.index && position.term <= fork.last.term;
-            let lacks_resumption = find_resumption_term(cluster, other_index) > Some(fork.last.term);
-            assert!(
-                !is_kept || lacks_resumption,
-                "{indexes:?} are rivals, although {fork:?} keeps {position:?}"
-            );
-        }
-    }
-}
-
-/// Does what the nodes' statuses ask of an operator: keeps one history, and empties the nodes of its rivals.
-fn resolve_rivalries(cluster: &mut Cluster) {
-    let list_rivals = |cluster: &Cluster, index| -> Vec<usize> {
-        let views = cluster.get_process(index).consensus.get_recent_views();
-        let rivals =
-            views.filter(|(_, view)| cluster.get_process(index).consensus.find_rival(view).is_some());
-        rivals.map(|(name, _)| parse_name(name)).collect()
-    };
-    let mut kept_history = None;
-    for index in cluster.find_leader().into_iter().chain(cluster.get_running()) {
-        let rivals = list_rivals(cluster, index);
-        rivals.iter().for_each(|&rival| check_rivalry(cluster, [index, rival]));
-        if rivals.is_empty() {
-            continue;
-        }
-        // A node that has only heard of an emptied history names the kept side as its rival, but not the reverse.
-        let get_history = |index| cluster.get_process(index).consensus.newest_membership.history;
-        let kept_history = *kept_history.get_or_insert(get_history(index));
-        let opposes_kept_side = rivals.iter().any(|&rival| get_history(rival) == kept_history);
-        for rival in if opposes_kept_side { vec![index] } else { rivals } {
-            cluster.nodes[rival].wipe();
-            cluster.restart(rival);
-            cluster.count("rival emptied");
-            cluster.run_for(seconds(2));
+/// Readmits the members of the leader's epoch whose statuses ask for that.
+fn readmit_as_advised(cluster: &mut Cluster) {
+    for index in 0..cluster.nodes.len() {
+        if let Some(leader) = cluster.find_leader()
+            && cluster.get_status(leader).membership.members.contains_key(&get_name(index))
+            && cluster
+                .get_status(index)
+                .not_ready_reason
+                .is_some_and(|reason| reason.contains("member readmit"))
+        {
+            let result = readmit_member(cluster, leader, index);
+            assert!(result.is_ok(), "n{index}: {result:?}\n{}", cluster.describe());
+            cluster.count("readmitted");
         }
     }
 }
@@ -248,11 +210,11 @@ fn run_seed(seed: u64, severity: Severity) -> Cluster {
     // Pending admin operations end first.
     cluster.run_for(seconds(11));
     if severity == Severity::ForcedRecoveries {
-        resolve_rivalries(&mut cluster);
+        readmit_as_advised(&mut cluster);
     }
     if !cluster.run_until(seconds(20), Cluster::is_converged) && severity != Severity::Minority {
         cluster.accepts_data_loss = true;
-        match cluster.run_admin(0, Consensus::recover) {
+        match recover_as_advised(&mut cluster, 0) {
             Err(AdminError::NothingToRecover) => return cluster,
             result => assert_eq!(result, Ok(()), "{}", cluster.describe()),
         }
@@ -316,7 +278,7 @@ fn unlimited_disk_faults_never_fork_the_log() {
 
 #[test]
 fn forced_recoveries_amid_faults_end_in_one_history() {
-    check_seeds(Severity::ForcedRecoveries, &["state discarded", "state replaced"]);
+    check_seeds(Severity::ForcedRecoveries, &["state discarded", "state replaced", "readmitted"]);
 }
 
 #[test]

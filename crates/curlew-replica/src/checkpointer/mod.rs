@@ -17,7 +17,7 @@ use curlew_storage::{
     TransferServer, WriterStep,
 };
 use curlew_types::parallel::RunParallel;
-use curlew_types::{Epoch, LogIndex, NodeName, Seq};
+use curlew_types::{LogIndex, NodeName, Seq};
 
 use self::backup::Backups;
 use self::fetch::Fetch;
@@ -51,9 +51,10 @@ pub enum CheckpointerInput {
     },
     /// Stops the running fetch.
     CancelFetch,
-    /// Commits the fetched checkpoint with this state, and has the applier load it. If it replaces data of another
-    /// history, which ends at this epoch and index, that data's files are kept.
-    Install(AppliedState, Option<(Epoch, LogIndex)>),
+    /// Commits the fetched checkpoint with this state, and has the applier load it.
+    Install(AppliedState),
+    /// Keeps the log and the checkpoint under names with this label, before another epoch's data replaces them.
+    KeepFiles(String),
     /// Deletes the checkpoint, and has the applier empty its state.
     Discard,
     /// A peer asks for a part of this node's checkpoint.
@@ -135,8 +136,9 @@ impl Checkpointer {
             }
             // Its files stay until the next checkpoint, so that another fetch can reuse them.
             CheckpointerInput::CancelFetch => self.fetch = None,
-            CheckpointerInput::Install(applied, superseded_end) => {
-                self.install_fetched(&applied, superseded_end, outbox)?
+            CheckpointerInput::Install(applied) => self.install_fetched(&applied, outbox)?,
+            CheckpointerInput::KeepFiles(label) => {
+                outbox.push(Output::Driver(DriverInput::FilesKept(self.keep_files(&label)?)))
             }
             CheckpointerInput::Discard => {
                 (self.write, self.fetch) = (None, None);
@@ -232,26 +234,26 @@ impl Checkpointer {
         }
     }
 
-    fn install_fetched(
-        &mut self,
-        applied: &AppliedState,
-        superseded_end: Option<(Epoch, LogIndex)>,
-        outbox: &mut Outbox,
-    ) -> Result<(), StorageError> {
+    /// Returns the prefix of the kept files, or `None` if the disk is full.
+    fn keep_files(&self, label: &str) -> Result<Option<String>, StorageError> {
+        match self.store.keep_superseded_files(label) {
+            Ok(prefix) => {
+                tracing::warn!(
+                    "this node's data may hold writes that its next epoch lacks; \
+                     it stays in the data directory as {prefix}* until you delete those files"
+                );
+                Ok(Some(prefix.trim_end_matches('.').to_owned()))
+            }
+            Err(error) if error.is_disk_full() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn install_fetched(&mut self, applied: &AppliedState, outbox: &mut Outbox) -> Result<(), StorageError> {
         self.write = None;
         self.backups.fail_waiting("it is installing a peer's");
         let fetch = self.fetch.take().filter(|fetch| fetch.has_received(applied));
-        let commit_fetch = |mut fetch: Fetch| {
-            if let Some((epoch, index)) = superseded_end {
-                let prefix = self.store.keep_superseded_files(&format!("{}-{}", epoch.0, index.0))?;
-                tracing::warn!(
-                    "a forced recovery replaces this node's data, which may hold writes that the new epoch lacks; \
-                     it stays in the data directory as {prefix}* until you delete those files"
-                );
-            }
-            fetch.receiver.commit()
-        };
-        match fetch.map_or(Ok(None), commit_fetch) {
+        match fetch.map_or(Ok(None), |mut fetch| fetch.receiver.commit()) {
             Ok(Some(checkpoint)) => {
                 tracing::info!(index = applied.index.0, "installing a checkpoint");
                 let replacement = Replacement::Stored(checkpoint, self.run_parallel);

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use crate::driver::CheckpointSummary;
 
 /// The first byte of a manifest's metadata. Version 2 has the encoding of version 1, and its trees may hold kinds of
-/// entries that a reader of version 1 does not know.
-const METADATA_VERSION: u8 = 2;
+/// entries that a reader of version 1 does not know. Version 3 adds members' roles and the retired epochs.
+const METADATA_VERSION: u8 = 3;
 
 /// Why a checkpoint cannot be loaded.
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +36,8 @@ pub(super) fn encode_metadata(applied: &AppliedState) -> Vec<u8> {
 
 pub(super) fn decode_metadata(checkpoint: &Checkpoint) -> Result<AppliedState, LoadCheckpointError> {
     match postcard::take_from_bytes(&checkpoint.get_manifest().metadata)? {
-        (1..=METADATA_VERSION, body) => Ok(postcard::from_bytes(body)?),
+        (1 | 2, body) => Ok(AppliedState::decode_version_1(body)?),
+        (METADATA_VERSION, body) => Ok(postcard::from_bytes(body)?),
         (version, _) => Err(LoadCheckpointError::UnknownMetadataVersion(version)),
     }
 }

@@ -203,10 +203,7 @@ impl CheckpointScheduler {
         match consensus.begin_checkpoint_install(&applied) {
             Ok(()) => {
                 self.phase = Phase::Installing { must_discard: false };
-                outbox.push(Output::Checkpointer(CheckpointerInput::Install(
-                    applied,
-                    consensus.find_superseded_end(),
-                )));
+                outbox.push(Output::Checkpointer(CheckpointerInput::Install(applied)));
                 outbox.record(Measurement::CheckpointReceived);
             }
             Err(reason) => cancel_fetch(reason, outbox),

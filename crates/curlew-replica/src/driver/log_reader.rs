@@ -17,6 +17,13 @@ fn read_batches(consensus: &Consensus, first_index: u64) -> impl Iterator<Item =
     })
 }
 
+/// Returns the first and the last sequence number of the batch in a log entry's `data`.
+pub(crate) fn read_seq_range(data: &Bytes) -> Option<(u64, u64)> {
+    let bytes = Batch::decompress(data).ok()?;
+    let records = Batch::decode(&bytes).ok()?.records;
+    Some((records.first()?.seq.0, records.last()?.seq.0))
+}
+
 fn get_first_seq(bytes: &[u8]) -> Seq {
     Batch::decode(bytes).expect("a committed batch can be decoded").records[0].seq
 }

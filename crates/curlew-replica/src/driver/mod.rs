@@ -21,13 +21,14 @@ use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
+pub(crate) use self::log_reader::read_seq_range;
 use self::stall::StallDetector;
 use crate::checkpointer::VerifiedBackup;
 use crate::executor::Permit;
 use crate::router::ConsensusView;
 use crate::{
-    ApplierInput, ExecutorInput, InspectorInput, LogWriterInput, Measurement, Now, Outbox, Output,
-    PeerMessage, ReplicaConfig, ReplyAddress, RouterInput, Stage, StateMachine,
+    ApplierInput, CheckpointerInput, ExecutorInput, InspectorInput, LogWriterInput, Measurement, Now, Outbox,
+    Output, PeerMessage, ReplicaConfig, ReplyAddress, RouterInput, Stage, StateMachine,
 };
 
 /// How often the router hears of the leader's commit index. Other changes reach it at once.
@@ -87,6 +88,8 @@ pub enum DriverInput {
     CheckpointOffered(AppliedState),
     /// All files of this checkpoint have arrived.
     CheckpointReceived(AppliedState),
+    /// Answers [`CheckpointerInput::KeepFiles`] with their prefix, or `None` if the disk is full.
+    FilesKept(Option<String>),
     /// The received checkpoint could not be committed.
     InstallFailed,
     /// An install or a discard has ended, with the state at this entry.
@@ -107,6 +110,8 @@ pub enum AdminOperation {
     AddMember(NodeName, String),
     /// Removes the member with this name.
     RemoveMember(NodeName),
+    /// Lets the sealed member with this name rejoin.
+    ReadmitMember(NodeName),
     /// Starts a new epoch from the members that answer.
     Recover,
 }
@@ -217,7 +222,8 @@ impl Driver {
                 self.consensus.add_member(now, id, name, peer_address)
             }
             AdminOperation::RemoveMember(name) => self.consensus.remove_member(now, id, name),
-            AdminOperation::Recover => self.consensus.recover(now, id),
+            AdminOperation::ReadmitMember(name) => self.consensus.readmit_member(now, id, name),
+            AdminOperation::Recover => self.consensus.recover(now, id, Vec::new(), None),
         }
     }
 
@@ -247,11 +253,14 @@ impl Driver {
             ConsensusOutput::FetchCheckpoint { min_index, is_current_superseded, peers } => {
                 return self.checkpoints.fetch(min_index, is_current_superseded, peers, outbox);
             }
+            ConsensusOutput::KeepFiles { label } => Output::Checkpointer(CheckpointerInput::KeepFiles(label)),
             ConsensusOutput::DiscardAppliedState => return self.checkpoints.discard(outbox),
             ConsensusOutput::AdminResult { id, result } => {
                 let address = self.admin_requests.remove(&id).expect("an admin operation has one result");
-                return outbox
-                    .acknowledge_admin(address, result.map_err(|error| convert_admin_error(&error)));
+                return match result.map_err(|error| convert_admin_error(&error)) {
+                    Ok(Some(report)) => outbox.answer_admin(address, &report),
+                    result => outbox.acknowledge_admin(address, result.map(drop)),
+                };
             }
         };
         outbox.push(output);
@@ -296,9 +305,6 @@ impl Driver {
             is_removed: status.is_removed,
             not_ready_reason: status.not_ready_reason.clone(),
         }))));
-        if self.consensus.may_propose_internal_records() {
-            outbox.push(Output::Executor(ExecutorInput::RenewInternalRecordLease(now)));
-        }
         self.reported = Some((status, now));
     }
 
@@ -313,7 +319,7 @@ fn convert_admin_error(error: &AdminError) -> CallError {
     let code = match error {
         AdminError::Overloaded => SystemCode::Overloaded,
         AdminError::NotAnswering(_) => SystemCode::Unavailable,
-        AdminError::TimedOut(_) => SystemCode::OutcomeUnknown,
+        AdminError::TimedOut(_) | AdminError::RecoveryInterrupted(_) => SystemCode::OutcomeUnknown,
         _ => SystemCode::FailedPrecondition,
     };
     CallError::system(code, error.to_string())
@@ -372,6 +378,7 @@ impl StateMachine for Driver {
             DriverInput::BackupVerified(address, backup) => {
                 self.checkpoints.begin_restore(now, consensus, (address, backup), outbox)
             }
+            DriverInput::FilesKept(prefix) => consensus.handle_files_kept(now, prefix),
             DriverInput::InstallFailed => self.checkpoints.handle_install_failed(consensus, outbox),
             DriverInput::StateReplaced(applied) => {
                 self.checkpoints.handle_state_replaced(now, consensus, &applied, outbox)

@@ -52,10 +52,6 @@ use crate::{
 
 const MAX_QUEUED_MARKERS: usize = 64;
 
-/// How long time records, size limits and verify markers are allowed after the driver's renewal or a refusal for a full
-/// outcome table.
-const INTERNAL_RECORD_LEASE_DURATION: Duration = Duration::from_millis(500);
-
 /// An input of the [`Executor`].
 pub enum ExecutorInput {
     /// This node may execute, or must stop. Either drops the overlay.
@@ -69,8 +65,6 @@ pub enum ExecutorInput {
     SetClock(ClockOffset),
     /// The size limit to commit. The router repeats it until it is applied.
     SetSizeLimit(SizeLimit),
-    /// [`curlew_consensus::Consensus::may_propose_internal_records`] held at this time. The lease expires during a pause.
-    RenewInternalRecordLease(Duration),
     /// Mutations from gateways.
     Calls(Vec<ReceivedMutation>),
     /// A worker has run a call that is too slow for the executor's thread.
@@ -111,7 +105,6 @@ pub struct Executor {
     batch_interval: Duration,
     marker_ids: VecDeque<u128>,
     size_limit: Option<SizeLimit>,
-    internal_record_lease_end: Duration,
     version_to_load: Option<Version>,
 }
 
@@ -132,7 +125,6 @@ impl Executor {
             batch_interval: Duration::ZERO,
             marker_ids: VecDeque::new(),
             size_limit: None,
-            internal_record_lease_end: Duration::ZERO,
             version_to_load: None,
         }
     }
@@ -191,11 +183,6 @@ impl Executor {
         }
     }
 
-    fn renew_internal_record_lease(&mut self, renewed_at: Duration) {
-        self.internal_record_lease_end =
-            self.internal_record_lease_end.max(renewed_at + INTERNAL_RECORD_LEASE_DURATION);
-    }
-
     /// Adds at most one record. Returns whether it made progress.
     fn execute_next(&mut self, now: Duration, time_ms: u64, outbox: &mut Outbox) -> bool {
         let Phase::Running(pipeline) = &mut self.phase else { return false };
@@ -220,18 +207,13 @@ impl Executor {
         }
         let time_ms = next_item.map_or(time_ms, |item| item.inputs.time_ms);
         let time_ms = self.scheduler.slow_calls.limit_time_ms(time_ms);
-        // The limit's record waits for a lease, which may require a write that only the new limit allows.
-        if let Some(limit) = self.size_limit {
-            overlay.set_effective_size_limit(limit);
-        }
         match overlay.advance_deploy(time_ms) {
             DeployAdvance::Idle => {}
             advance => return advance == DeployAdvance::Recorded,
         }
-        let (has_lease, last_seq) = (now < self.internal_record_lease_end, overlay.last_seq());
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
-        } else if let Some(limit) = self.size_limit.take_if(|_| has_lease) {
+        } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
         } else if let Some((call, turn)) = self.scheduler.slow_calls.pop_turn(
             now,
@@ -241,17 +223,10 @@ impl Executor {
             self.scheduler.execute_slow_call((now, time_ms), pipeline, (call, turn), outbox);
         } else if self.scheduler.window.peek().is_some() {
             self.scheduler.execute_item(now, pipeline, outbox);
-        } else if has_lease && overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
+        } else if overlay.get_time_record_due_ms().is_some_and(|due_ms| due_ms <= time_ms) {
             overlay.commit_time(time_ms);
         } else {
             return false;
-        }
-        // After another record it needs no lease, since the history then has a write anyway.
-        let overlay = &mut pipeline.overlay;
-        if let Some(limit) =
-            self.size_limit.take_if(|_| overlay.last_seq() > last_seq && !overlay.is_deploy_pending())
-        {
-            overlay.commit_size_limit(overlay.time_ms(), limit);
         }
         true
     }
@@ -291,9 +266,6 @@ impl StateMachine for Executor {
                     outbox.push(Output::Driver(DriverInput::ExecutorIdle));
                 }
             }
-            ExecutorInput::RenewInternalRecordLease(renewed_at) => {
-                self.renew_internal_record_lease(renewed_at)
-            }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
             ExecutorInput::Calls(calls) => {
                 calls.into_iter().for_each(|call| self.scheduler.calls.push(call, outbox))
@@ -303,9 +275,7 @@ impl StateMachine for Executor {
             }
             ExecutorInput::CommitMarker(marker_id) => {
                 // The router repeats the request.
-                if now.monotonic < self.internal_record_lease_end
-                    && self.marker_ids.len() < MAX_QUEUED_MARKERS
-                {
+                if self.marker_ids.len() < MAX_QUEUED_MARKERS {
                     self.marker_ids.push_back(marker_id);
                 }
             }
@@ -340,10 +310,6 @@ impl StateMachine for Executor {
             return Some(now);
         }
         let has_executed = self.execute_next(now, clock.to_time_ms(now), outbox);
-        // Such refusals continue until time records have removed the expired outcomes.
-        if std::mem::take(&mut self.scheduler.has_found_outcome_table_full) {
-            self.renew_internal_record_lease(now);
-        }
         let Phase::Running(pipeline) = &mut self.phase else { return None };
         if has_executed {
             pipeline.note_record(now);
@@ -355,11 +321,8 @@ impl StateMachine for Executor {
         }
         // Work that could not run waits for the overlay to shrink, and so does everything behind it.
         let get_task_time_ms = || self.scheduler.get_next_task_time_ms(&pipeline.overlay);
-        let time_ms = self
-            .scheduler
-            .is_idle()
-            .then(|| pipeline.get_next_work_time_ms(now < self.internal_record_lease_end, get_task_time_ms))
-            .flatten();
+        let time_ms =
+            self.scheduler.is_idle().then(|| pipeline.get_next_work_time_ms(get_task_time_ms)).flatten();
         let turn_time = self.scheduler.slow_calls.get_next_turn_time(now, clock);
         let pause_end = Some(pipeline.large_records.get_pause_end()).filter(|end| *end > now);
         [time_ms.map(|time_ms| clock.to_monotonic(time_ms)), proposal_time, turn_time, pause_end]

@@ -135,20 +135,13 @@ impl Pipeline {
     }
 
     /// Returns the cluster time at which there is work even without an input.
-    pub fn get_next_work_time_ms(
-        &self,
-        allows_time_record: bool,
-        get_task_time_ms: impl FnOnce() -> Option<u64>,
-    ) -> Option<u64> {
+    pub fn get_next_work_time_ms(&self, get_task_time_ms: impl FnOnce() -> Option<u64>) -> Option<u64> {
         // With records pending, applying them is the input that makes a waiting task runnable.
         let may_run_task = self.has_capacity() && self.has_capacity_for_task(0);
         // The last record's time may be ahead of the clock, and has then made the task due.
         let task_time_ms = may_run_task.then(get_task_time_ms).flatten();
         let task_time_ms =
             task_time_ms.map(|time_ms| if time_ms <= self.overlay.time_ms() { 0 } else { time_ms });
-        task_time_ms
-            .into_iter()
-            .chain(self.overlay.get_time_record_due_ms().filter(|_| allows_time_record))
-            .min()
+        task_time_ms.into_iter().chain(self.overlay.get_time_record_due_ms()).min()
     }
 }

@@ -87,8 +87,6 @@ pub(super) struct Scheduler {
     pub counts: SpeculationCounts,
     /// Whether a call or task has had its last turn, with or without a record, since this was last cleared.
     pub has_finished_work: bool,
-    /// A call was refused for a full outcome table since the executor last cleared this.
-    pub has_found_outcome_table_full: bool,
     pub profiles: Profiles,
     random: ChaCha8Rng,
     last_run: Option<LastRun>,
@@ -113,7 +111,6 @@ impl Scheduler {
             failure_log: FailureLog::default(),
             counts: SpeculationCounts::default(),
             has_finished_work: false,
-            has_found_outcome_table_full: false,
             profiles: Profiles::default(),
             random: ChaCha8Rng::from_seed(seed),
             last_run: None,
@@ -427,7 +424,6 @@ impl Scheduler {
             }
             // Another attempt that is queued may still run, which a retryable refusal does not deny.
             _ if overlay.base().is_outcome_table_full(&origin, received.summary.is_admin) => {
-                self.has_found_outcome_table_full = true;
                 outbox.refuse(
                     received.address,
                     CallError::system(SystemCode::Overloaded, "the table of call outcomes is full"),

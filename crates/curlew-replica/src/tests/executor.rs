@@ -314,22 +314,16 @@ fn take_records(leader: &mut Leader) -> Vec<String> {
 }
 
 #[test]
-fn internal_records_wait_for_a_lease() {
+fn internal_records_need_no_call() {
     let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
     leader.grant_permit();
     leader.send_call("noop", 1);
     assert_eq!(take_records(&mut leader), ["noop"]);
 
-    // The outcome expires during a pause, which also delays a renewal and a retry.
+    // The outcome expires during a pause.
     leader.now += Duration::from_secs(86_400);
-    leader.send_input(ExecutorInput::RenewInternalRecordLease(Duration::ZERO));
-    leader.send_call("noop", 1);
     let limit = curlew_state::SizeLimit { max_data_bytes: 1 << 30, memory_bytes: 8 << 30 };
     leader.send_input(ExecutorInput::SetSizeLimit(limit));
-    leader.send_input(ExecutorInput::CommitMarker(1));
-    assert_eq!(take_records(&mut leader), [""; 0]);
-
-    leader.send_input(ExecutorInput::RenewInternalRecordLease(leader.now));
     leader.send_input(ExecutorInput::CommitMarker(1));
     assert_eq!(take_records(&mut leader), ["VerifyMarker { id: 1 }", "Time"]);
     assert_eq!(leader.state.publish().size_limit(), limit);
@@ -363,10 +357,9 @@ fn start_notes_leader(procedure: &str) -> Leader {
     leader
 }
 
-/// Returns a leader without a lease, whose size limit of 1 byte has blocked a task.
+/// Returns a leader whose size limit of 1 byte has blocked a task.
 fn start_with_blocked_task() -> Leader {
     let mut leader = start_notes_leader("scheduleNote");
-    leader.send_input(ExecutorInput::RenewInternalRecordLease(leader.now));
     send_size_limit(&mut leader, 1);
     assert_eq!(take_records(&mut leader), ["Time"]);
     leader.now += Duration::from_secs(2);
@@ -375,9 +368,9 @@ fn start_with_blocked_task() -> Leader {
 }
 
 #[test]
-fn raised_size_limit_unblocks_a_task_without_a_lease() {
+fn raised_size_limit_unblocks_a_task() {
     let mut leader = start_with_blocked_task();
-    for (max_data_bytes, expected_records) in [(2, vec![]), (1 << 30, vec!["note", "Time"])] {
+    for (max_data_bytes, expected_records) in [(2, vec!["Time"]), (1 << 30, vec!["Time", "note"])] {
         send_size_limit(&mut leader, max_data_bytes);
         leader.now += Duration::from_secs(2);
         assert_eq!(take_records(&mut leader), expected_records);
@@ -385,29 +378,28 @@ fn raised_size_limit_unblocks_a_task_without_a_lease() {
 }
 
 #[test]
-fn raised_size_limit_applies_to_the_first_call_without_a_lease() {
+fn raised_size_limit_applies_to_the_first_call() {
     let mut leader = start_with_blocked_task();
     let initial_bytes = leader.state.publish().data_bytes();
     send_size_limit(&mut leader, 1 << 30);
     leader.send_call("addNote", 2);
-    assert_eq!(take_records(&mut leader), ["addNote", "Time"]);
+    assert_eq!(take_records(&mut leader), ["Time", "addNote"]);
     assert_eq!(leader.state.publish().size_limit().max_data_bytes, 1 << 30);
     assert!(leader.state.publish().data_bytes() > initial_bytes);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a backfill continues without a lease")]
-fn backfill_waits_for_a_lease() {
+fn new_leader_continues_a_backfill() {
     let source =
         NOTES_APPLICATION.replace("primaryKey:", r#"indexes: { byText: { fields: ["text"] } }, primaryKey:"#);
     let state = super::deploy_source(start_notes_leader("addNote").state, &source, "", 2);
     let mut leader = Leader::new(state, Duration::ZERO, 2);
     leader.grant_permit();
     let has_backfill = take_records(&mut leader).iter().any(|origin| origin == "DeployStep");
-    assert!(!has_backfill, "known issue: a backfill continues without a lease");
+    assert!(has_backfill);
 }
 
-/// Returns the records that each of two calls causes on a leader whose outcome table is full, and that has no lease.
+/// Returns the records that each of two calls causes on a leader whose outcome table is full.
 fn send_calls_to_full_outcome_table() -> [Vec<String>; 2] {
     let mut state = State::new();
     state.set_epoch(
@@ -430,13 +422,6 @@ fn send_calls_to_full_outcome_table() -> [Vec<String>; 2] {
 }
 
 #[test]
-fn full_outcome_table_drains_without_a_lease_from_the_driver() {
+fn full_outcome_table_drains() {
     assert_eq!(send_calls_to_full_outcome_table(), [["Time"], ["noop"]]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a refused call causes an internal record")]
-fn refusal_for_a_full_outcome_table_causes_no_internal_record() {
-    let [records, _] = send_calls_to_full_outcome_table();
-    assert!(records != ["Time"], "known issue: a refused call causes an internal record");
 }

@@ -203,7 +203,6 @@ impl Leader {
     fn set_free_bytes(&mut self, free_bytes: u64) {
         let version = self.state.publish();
         let limit = SizeLimit { max_data_bytes: version.data_bytes() + free_bytes, ..version.size_limit() };
-        self.send_input(ExecutorInput::RenewInternalRecordLease(self.now));
         self.send_input(ExecutorInput::SetSizeLimit(limit));
     }
 

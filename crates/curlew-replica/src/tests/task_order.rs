@@ -82,7 +82,6 @@ impl Fixture {
     fn set_free_bytes(&mut self, free_bytes: u64) {
         let version = self.leader.state.publish();
         let limit = SizeLimit { max_data_bytes: version.data_bytes() + free_bytes, ..version.size_limit() };
-        self.leader.send_input(ExecutorInput::RenewInternalRecordLease(self.leader.now));
         self.leader.send_input(ExecutorInput::SetSizeLimit(limit));
         (0..4).for_each(|_| self.run_step());
     }

@@ -1,0 +1,76 @@
+//! Whether a node may take part in its epoch, and which other epoch it may enter.
+//!
+//! A *sealed* node does not vote, acknowledge or serve, so its log no longer changes. `curlew recover` seals the nodes
+//! whose logs it compares. A node also seals itself when it hears of a formed epoch of its cluster that its own epoch has
+//! not retired. Only an operator's command names the *successor*, the one epoch that a sealed node may enter.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::membership::{History, Membership};
+
+/// The age of a node's report up to which the node accepts a command that is based on it.
+const MAX_COMMAND_AGE: Duration = Duration::from_secs(3);
+
+/// What a sealed node stores and reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// The epoch of the latest `recover` or `member readmit` that reached the node.
+    pub successor: Option<u64>,
+    /// The epochs that are known to have formed, and may hold acknowledged writes.
+    pub formed_histories: BTreeSet<History>,
+    /// The epochs that a recovery of this node retires, including those of earlier commands.
+    pub known_epochs: BTreeSet<u64>,
+}
+
+impl Seal {
+    /// Returns whether every epoch that is known to have formed is that of `membership`, or is retired by it.
+    pub fn is_covered_by(&self, membership: &Membership) -> bool {
+        self.formed_histories.iter().all(|history| membership.contains_epoch(history.epoch))
+    }
+}
+
+/// A node's seal, with the time of its last change.
+#[derive(Default)]
+pub(crate) struct SealState {
+    seal: Option<Seal>,
+    changed_at: Duration,
+}
+
+impl SealState {
+    pub fn get_seal(&self) -> Option<&Seal> {
+        self.seal.as_ref()
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.seal.is_some()
+    }
+
+    pub fn get_successor(&self) -> Option<u64> {
+        self.seal.as_ref()?.successor
+    }
+
+    /// Returns whether the node is sealed, and an operator has allowed it into the epoch of `membership`.
+    pub fn may_enter(&self, membership: &Membership) -> bool {
+        (self.seal.as_ref()).is_some_and(|seal| {
+            seal.successor == Some(membership.history.epoch) && seal.is_covered_by(membership)
+        })
+    }
+
+    /// Returns whether a command that is based on this node's report of `observed_at` still applies. A delayed or
+    /// repeated one would otherwise seal a node that has moved on.
+    pub fn is_current(&self, now: Duration, observed_at: Duration) -> bool {
+        self.changed_at < observed_at && now < observed_at.saturating_add(MAX_COMMAND_AGE)
+    }
+
+    /// Replaces the seal, and returns whether it changed.
+    pub fn replace_seal(&mut self, now: Duration, seal: Option<Seal>) -> bool {
+        let is_changed = seal != self.seal;
+        if is_changed {
+            (self.seal, self.changed_at) = (seal, now);
+        }
+        is_changed
+    }
+}
