@@ -189,9 +189,8 @@ export class Persistence {
 
   private captureState(): Capture {
     try {
-      return {
-        text: encodeValue({ appState: this.options.captureState?.(), ...this.listener.captureState() }),
-      };
+      const appState = this.options.captureState?.();
+      return { text: encodeValue({ appState, ...this.listener.captureState() }) };
     } catch (error) {
       return { error };
     }

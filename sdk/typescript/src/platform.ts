@@ -1,7 +1,5 @@
 // Everything that the client takes from its host. Only the timers must exist as globals.
 
-import type { DatabaseFactory } from "./store-indexeddb.ts";
-
 /** The part of the WebSocket API that browsers, React Native and `ws` share. */
 export interface WebSocketLike {
   binaryType: string;
@@ -20,17 +18,10 @@ export type WebSocketConstructor = new (url: string) => { close(): void };
 
 /** The part of the Web Locks API that is used. */
 export interface LockManager {
-  request<Result>(
-    name: string,
-    options: { ifAvailable?: boolean },
-    callback: (lock: unknown) => Promise<Result>,
-  ): Promise<Result>;
+  request<Result>(name: string, options: object, run: (lock: unknown) => Promise<Result>): Promise<Result>;
 }
 
-interface MessagePort {
-  onmessage: (() => void) | null;
-  postMessage(message: null): void;
-}
+type TaskChannel = Record<"port1" | "port2", { onmessage: unknown; postMessage(message: null): void }>;
 
 interface Host {
   setTimeout(callback: () => void, delayMs: number): unknown;
@@ -44,10 +35,9 @@ interface Host {
   addEventListener?(type: string, listener: (event: { persisted?: boolean }) => void): void;
   removeEventListener?(type: string, listener: (event: { persisted?: boolean }) => void): void;
   setImmediate?(callback: () => void): unknown;
-  MessageChannel?: new () => Record<"port1" | "port2", MessagePort>;
+  MessageChannel?: new () => TaskChannel;
   localStorage?: { getItem(key: string): string | null; setItem(key: string, value: string): void };
-  indexedDB?: DatabaseFactory;
-  IDBKeyRange?: { bound(lower: unknown, upper: unknown): unknown };
+  indexedDB?: object;
   isSecureContext?: boolean;
   navigator?: { locks?: LockManager };
   performance?: { now(): number };
@@ -75,7 +65,7 @@ export function createSessionId(): string {
 }
 
 const taskCallbacks: (() => void)[] = [];
-let taskChannel: Record<"port1" | "port2", MessagePort> | undefined;
+let taskChannel: TaskChannel | undefined;
 
 /** Unlike a timer, it adds no delay, which is a second or more in a hidden page. */
 export function runInNextTask(callback: () => void): void {

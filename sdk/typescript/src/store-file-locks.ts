@@ -38,7 +38,9 @@ export async function acquireFileLock(path: string): Promise<ReleaseLock | undef
 export const runExclusivelyOnMachine: RunExclusively = (key, action) =>
   runExclusively(key, async () => {
     const directory = join(tmpdir(), `curlew-locks-${process.getuid?.() ?? 0}`);
-    await mkdir(directory, { recursive: true, mode: 0o700 });
+    await mkdir(directory, { recursive: true, mode: 0o700 }).catch((cause) => {
+      throw new Error(`cannot create ${directory} for locks: set TMPDIR, or use a FileStorage`, { cause });
+    });
     for (let waitedMs = 0; waitedMs < LOCK_TIMEOUT_MS; waitedMs += LOCK_POLL_MS) {
       const releaseLock = await acquireFileLock(join(directory, hashKey(key)));
       if (releaseLock) return action().finally(releaseLock);

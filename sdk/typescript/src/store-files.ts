@@ -7,16 +7,13 @@ import { constants, mkdir, open, readdir, readFile, rename, rm, stat } from "nod
 import { dirname, join, resolve } from "node:path";
 import { acquireFileLock, hashKey } from "./store-file-locks.ts";
 import type { ReleaseLock } from "./store-locks.ts";
-import {
-  FORMAT_VERSION,
-  type Slot,
-  type SlotHeader,
-  type SlotStore,
-  type SlotWrite,
-} from "./stored-value.ts";
+import type { Slot, SlotHeader, SlotStore, SlotWrite } from "./stored-value.ts";
+import { applyWrites, FORMAT_VERSION, TOMBSTONE_PREFIX } from "./stored-value.ts";
 
 /** A log is compacted once its later lines exceed its first by this many characters. */
 const COMPACTION_SLACK_LENGTH = 1024 * 1024;
+/** Without `O_CREAT`, so that an append to a deleted log fails. */
+const APPEND_FLAGS = constants.O_WRONLY | constants.O_APPEND;
 
 /** Names the directory, on a local file system, in which `ClientStore` keeps its files. */
 export class FileStorage {
@@ -74,15 +71,6 @@ function parseLog(path: string, text: string): SlotWrite[] {
   });
 }
 
-function replayWrites(writes: SlotWrite[]): Slot {
-  const rows = [...new Map(writes.flatMap(({ changes }) => changes))];
-  const mutations = rows.filter((row): row is [number, string] => row[1] !== null);
-  return {
-    ...(writes.at(-1) as SlotWrite).header,
-    mutations: mutations.sort(([left], [right]) => left - right),
-  };
-}
-
 /** One client writes through it. Only a lock's holder changes a slot, so a slot that exists has the expected revision. */
 export class FileStore implements SlotStore {
   readonly hasSharedLocks = true;
@@ -96,29 +84,24 @@ export class FileStore implements SlotStore {
 
   async lockSlot(id: string, isNew: boolean): Promise<ReleaseLock | undefined> {
     if (isNew) await createDirectory(this.getPath(id));
-    const releaseLock = await acquireFileLock(this.getPath(id, "lock")).catch(ignoreMissingFile);
-    if (releaseLock === undefined) return undefined;
-    const deleteIfUnwritten = async () => (await this.hasLog(id)) || this.deleteSlots([id]);
-    return () => deleteIfUnwritten().catch(ignoreMissingFile).finally(releaseLock);
+    return acquireFileLock(this.getPath(id, "lock")).catch(ignoreMissingFile);
   }
 
   async listSlotIds(): Promise<string[]> {
-    const entries = await readdir(this.directory, { withFileTypes: true }).catch(ignoreMissingFile);
-    return (entries ?? []).flatMap((entry) => (entry.isDirectory() ? entry.name : []));
+    const ids: string[] = [];
+    for (const id of await this.listDirectories()) if (await this.hasLog(id)) ids.push(id);
+    return ids;
   }
 
+  /** Reads every log, since any of them may have adopted one of `ids`, until a listing has no new one. */
   async readSlots(ids?: string[]): Promise<Slot[]> {
-    // Every log is read, because any of them may have adopted one of `ids`.
     const logs = new Map<string, SlotWrite[] | undefined>();
     for (;;) {
-      const writtenIds: string[] = [];
-      for (const id of await this.listSlotIds()) if (await this.hasLog(id)) writtenIds.push(id);
-      const unreadIds = writtenIds.filter((id) => logs.get(id) === undefined);
+      const allIds = await this.listSlotIds();
+      const unreadIds = allIds.filter((id) => logs.get(id) === undefined);
       for (const id of unreadIds) logs.set(id, await this.readLog(id).catch(ignoreMissingFile));
       if (unreadIds.length > 0) continue;
-      return writtenIds
-        .filter((id) => ids?.includes(id) ?? true)
-        .map((id) => replayWrites(logs.get(id) ?? []));
+      return allIds.filter((id) => ids?.includes(id) ?? true).map((id) => applyWrites(logs.get(id) ?? []));
     }
   }
 
@@ -127,35 +110,27 @@ export class FileStore implements SlotStore {
     const { remainingLength } = this;
     this.remainingLength = 0;
     for (const { id } of adoptedSlots) if (!(await this.hasLog(id))) return false;
-    try {
-      if (header.revision > 1 && remainingLength > 0 && adoptedSlots.length === 0) {
-        const flags = constants.O_WRONLY | constants.O_APPEND;
-        this.remainingLength =
-          remainingLength - (await writeLine(this.getPath(header.id, "log"), flags, write));
-      } else {
-        this.remainingLength = (await this.rewriteLog(write)) + COMPACTION_SLACK_LENGTH;
-      }
-      return true;
-    } catch (error) {
-      return ignoreMissingFile(error as NodeJS.ErrnoException) ?? false;
-    }
+    const appendLine = () => writeLine(this.getPath(header.id, "log"), APPEND_FLAGS, write);
+    const isAppend = header.revision > 1 && remainingLength > 0 && adoptedSlots.length === 0;
+    const length = await (isAppend ? appendLine() : this.rewriteLog(write)).catch(ignoreMissingFile);
+    if (length === undefined) return false;
+    this.remainingLength = isAppend ? remainingLength - length : length + COMPACTION_SLACK_LENGTH;
+    return true;
   }
 
   async replaceSlots(header: SlotHeader): Promise<void> {
     // Deleting first frees the space that the write may need.
-    await this.deleteSlots(await this.listSlotIds()).catch(ignoreMissingFile);
-    const releaseLock = await this.lockSlot(header.id, true);
-    const write = { header, changes: [], adoptedSlots: [] };
-    if (!releaseLock || !(await this.commitWrite(write).finally(releaseLock)))
-      return this.replaceSlots(header);
+    await this.deleteSlots(await this.listDirectories());
+    await createDirectory(this.getPath(header.id));
+    await this.commitWrite({ header, changes: [], adoptedSlots: [] });
     // A running client may have started a new slot before it could see `header`.
-    await this.deleteSlots((await this.listSlotIds()).filter((id) => id !== header.id));
+    await this.deleteSlots((await this.listDirectories()).filter((id) => !id.startsWith(TOMBSTONE_PREFIX)));
   }
 
   /** Returns the length of the new log. */
   private async rewriteLog(write: SlotWrite): Promise<number> {
     const { id, revision } = write.header;
-    const { mutations } = replayWrites([...(revision > 1 ? await this.readLog(id) : []), write]);
+    const { mutations } = applyWrites([...(revision > 1 ? await this.readLog(id) : []), write]);
     const length = await writeLine(this.getPath(id, "log.new"), "w", { ...write, changes: mutations });
     await rename(this.getPath(id, "log.new"), this.getPath(id, "log"));
     await syncDirectory(this.getPath(id));
@@ -173,6 +148,11 @@ export class FileStore implements SlotStore {
       await this.deleteSlots([adoptedSlot.id]);
     }
     return writes;
+  }
+
+  private async listDirectories(): Promise<string[]> {
+    const entries = await readdir(this.directory, { withFileTypes: true }).catch(ignoreMissingFile);
+    return (entries ?? []).flatMap((entry) => (entry.isDirectory() ? entry.name : []));
   }
 
   private async deleteSlots(ids: string[]): Promise<void> {

@@ -7,60 +7,24 @@
 // A key has at most one generation, which is random. It lets a page delete, without a read, exactly what it has seen.
 
 import { createSessionId, host, Timer } from "./platform.ts";
-import { importSharedValue } from "./store-import.ts";
 import { acquireSlotLock, getWebLocks, type ReleaseLock } from "./store-locks.ts";
-import {
-  FORMAT_VERSION,
-  listExpectedRevisions,
-  type Slot,
-  type SlotHeader,
-  type SlotStore,
-  type SlotWrite,
-} from "./stored-value.ts";
+import { formatSlots, parseSlots } from "./store-text.ts";
+import type { Slot, SlotHeader, SlotStore, SlotWrite } from "./stored-value.ts";
+import { listExpectedRevisions } from "./stored-value.ts";
 
 const DATABASE_NAME = "curlew";
 const STORE_NAME = "values";
 /** Older libraries refuse this value, so a tab that still runs one cannot save or first send a mutation. */
-const MARKER = JSON.stringify({ version: FORMAT_VERSION });
+const MARKER = formatSlots([]);
 /** A page gets no event for its own change of `localStorage`. */
 const MARKER_POLL_MS = 1_000;
 
-interface DatabaseRequest<Result> {
-  result: Result;
-  error: unknown;
-  addEventListener(type: string, listener: () => void): void;
-}
+type Prefix = [key: string, generation: string];
+type Action<Result> = (records: IDBObjectStore, prefix: Prefix) => Promise<Result>;
 
-interface Records {
-  transaction: {
-    error: unknown;
-    addEventListener(type: string, listener: () => void): void;
-    abort(): void;
-    commit?(): void;
-  };
-  get<Value>(key: unknown): DatabaseRequest<Value | undefined>;
-  getAll<Value>(range: unknown): DatabaseRequest<Value[]>;
-  getAllKeys(range: unknown, count?: number): DatabaseRequest<string[][]>;
-  put(value: unknown, key: unknown): unknown;
-  delete(keyOrRange: unknown): unknown;
-}
-
-interface Database {
-  addEventListener(type: string, listener: () => void): void;
-  createObjectStore(name: string): unknown;
-  transaction(name: string, mode: string, options: object): { objectStore(name: string): Records };
-  close(): void;
-}
-
-/** The type of the global `indexedDB`. */
-export interface DatabaseFactory {
-  open(name: string): unknown;
-}
-
-let openingDatabase: Promise<Database> | undefined;
-let database: Database | undefined;
+let database: Promise<IDBDatabase> | undefined;
 /** The prefix of each key whose marker this page has seen. A marker that is absent later was not lost in a crash. */
-const markedPrefixes = new Map<string, string[]>();
+const markedPrefixes = new Map<string, Prefix>();
 const markerTimer = new Timer();
 
 /** Returns `undefined` in a worker, and if access is denied. */
@@ -73,119 +37,104 @@ export function getLocalStorage(): typeof host.localStorage {
 }
 
 /** An array sorts after every string and number. */
-function createPrefixRange(...prefix: string[]): unknown {
-  return host.IDBKeyRange?.bound(prefix, [...prefix, []]);
+function createPrefixRange(...prefix: string[]): IDBKeyRange {
+  return IDBKeyRange.bound(prefix, [...prefix, []]);
 }
 
-function waitForResult<Result>(request: DatabaseRequest<Result>): Promise<Result> {
+function waitForResult<Result>(request: IDBRequest<Result>): Promise<Result> {
   return new Promise((resolve, reject) => {
-    request.addEventListener("success", () => resolve(request.result));
-    request.addEventListener("error", () => reject(request.error));
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
   });
 }
 
-async function openDatabase(): Promise<Database> {
-  const request = host.indexedDB?.open(DATABASE_NAME) as DatabaseRequest<Database>;
-  request.addEventListener("upgradeneeded", () => request.result.createObjectStore(STORE_NAME));
-  database = await waitForResult(request);
-  for (const type of ["versionchange", "close"]) database.addEventListener(type, closeDatabase);
-  return database;
+async function openDatabase(): Promise<IDBDatabase> {
+  const request = indexedDB.open(DATABASE_NAME);
+  request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
+  const connection = await waitForResult<IDBDatabase>(request);
+  connection.onversionchange = connection.onclose = closeDatabase;
+  return connection;
 }
 
 function closeDatabase(): void {
-  database?.close();
-  database = openingDatabase = undefined;
+  database?.then((connection) => connection.close()).catch(() => {});
+  database = undefined;
 }
 
 /** Resolves once the requests of `action` are on the disk. If `action` throws, none takes effect. */
-async function runTransaction<Result>(
-  mode: string,
-  action: (records: Records) => Promise<Result>,
-): Promise<Result> {
+async function runTransaction<Result>(isWrite: boolean, action: (records: IDBObjectStore) => Result) {
+  let transaction: IDBTransaction | undefined;
   try {
-    openingDatabase ??= openDatabase();
-    const records = (await openingDatabase)
-      .transaction(STORE_NAME, mode, { durability: "strict" })
-      .objectStore(STORE_NAME);
-    const { transaction } = records;
-    return await new Promise((resolve, reject) => {
-      const result = action(records);
-      transaction.addEventListener("complete", () => resolve(result));
-      transaction.addEventListener("abort", () => reject(transaction.error));
-      result.catch(reject);
-      // A page that is being left runs no further task, in which the transaction would commit by itself.
-      result
-        .then(
-          () => transaction.commit?.(),
-          () => transaction.abort(),
-        )
-        .catch(reject);
+    database ??= openDatabase();
+    const mode = isWrite ? "readwrite" : "readonly";
+    transaction = (await database).transaction(STORE_NAME, mode, { durability: "strict" });
+    const end = new Promise<{ type: string }>((resolve) => {
+      Object.assign(transaction as IDBTransaction, { oncomplete: resolve, onabort: resolve });
     });
+    const result = await action(transaction.objectStore(STORE_NAME));
+    // A page that is being left runs no further task, in which the transaction would commit by itself.
+    transaction.commit?.();
+    if ((await end).type === "complete") return result;
+    throw transaction.error ?? new Error("the IndexedDB transaction was aborted");
   } catch (error) {
-    // The browser may have closed the connection.
+    // The browser may have closed the connection, and `abort` throws if the transaction has ended.
     closeDatabase();
+    await new Promise((resolve) => resolve(transaction?.abort())).catch(() => {});
     throw error;
   }
 }
 
-/** Deletes the slots of each key that the application has removed from `localStorage`. */
-async function deleteUnmarkedKeys(): Promise<void> {
-  const entries = [...markedPrefixes].filter(([key]) => getLocalStorage()?.getItem(key) === null);
-  if (entries.length === 0) return;
-  await runTransaction("readwrite", async (records) => {
-    for (const [, prefix] of entries) records.delete(createPrefixRange(...prefix));
-  });
-  for (const [key, prefix] of entries) if (markedPrefixes.get(key) === prefix) markedPrefixes.delete(key);
+/** Deletes the slots of `key` if the application has removed its marker from `localStorage`. */
+async function deleteIfUnmarked(key: string): Promise<void> {
+  const prefix = markedPrefixes.get(key);
+  if (prefix === undefined || getLocalStorage()?.getItem(key) !== null) return;
+  await runTransaction(true, (records) => records.delete(createPrefixRange(...prefix)));
+  if (markedPrefixes.get(key) === prefix) markedPrefixes.delete(key);
 }
 
 function pollMarkers(): void {
   // The next poll or transaction repeats a deletion that fails.
-  deleteUnmarkedKeys().catch(() => {});
-  if (markedPrefixes.size > 0) markerTimer.start(MARKER_POLL_MS, pollMarkers);
+  for (const key of markedPrefixes.keys()) deleteIfUnmarked(key).catch(() => {});
+  markerTimer.start(MARKER_POLL_MS, pollMarkers);
+  for (const type of ["storage", "pagehide", "visibilitychange"]) host.addEventListener?.(type, pollMarkers);
 }
 
-function putSlot(
-  records: Records,
-  prefix: string[],
-  header: SlotHeader,
-  changes: SlotWrite["changes"],
-): void {
+function putSlot(records: IDBObjectStore, prefix: Prefix, header: SlotHeader, rows: SlotWrite["changes"]) {
   records.put(header, [...prefix, "header", header.id]);
-  for (const change of changes) {
-    const recordKey = [...prefix, "mutation", header.id, change[0]];
-    if (change[1] === null) records.delete(recordKey);
-    else records.put(change, recordKey);
+  for (const row of rows) {
+    if (row[1] === null) records.delete([...prefix, "mutation", header.id, row[0]]);
+    else records.put(row, [...prefix, "mutation", header.id, row[0]]);
   }
 }
 
-async function readSlotIds(records: Records, prefix: string[]): Promise<string[]> {
-  const recordKeys = await waitForResult(records.getAllKeys(createPrefixRange(...prefix, "header")));
-  return recordKeys.map(([, , , id]) => id as string);
+async function readSlotIds(records: IDBObjectStore, prefix: Prefix): Promise<string[]> {
+  const keys = await waitForResult(records.getAllKeys(createPrefixRange(...prefix, "header")));
+  return (keys as [...Prefix, "header", string][]).map(([, , , id]) => id);
 }
 
 export class IndexedDbStore implements SlotStore {
   readonly hasSharedLocks = getWebLocks() !== undefined;
 
-  /** With `followsLocalStorage`, `key` has a marker in `localStorage`, whose removal deletes the slots. */
+  /** With `hasMarker`, `key` has a marker in `localStorage`, whose removal deletes the slots. */
   constructor(
     private readonly key: string,
-    private readonly followsLocalStorage: boolean,
+    private readonly hasMarker: boolean,
   ) {}
 
   lockSlot(id: string): Promise<ReleaseLock | undefined> {
-    return acquireSlotLock(IndexedDbStore, this.key, id);
+    return acquireSlotLock(indexedDB, this.key, id);
   }
 
   listSlotIds(): Promise<string[]> {
-    return this.accessRecords("readonly", readSlotIds);
+    return this.accessRecords(false, readSlotIds);
   }
 
   async readSlots(ids?: string[]): Promise<Slot[]> {
     if (ids === undefined) await this.importValue();
-    return this.accessRecords("readonly", async (records, prefix) => {
+    return this.accessRecords(false, async (records, prefix) => {
       const slots: Slot[] = [];
       for (const id of ids ?? (await readSlotIds(records, prefix))) {
-        const header = await waitForResult(records.get<SlotHeader>([...prefix, "header", id]));
+        const header = await waitForResult<SlotHeader | undefined>(records.get([...prefix, "header", id]));
         const range = createPrefixRange(...prefix, "mutation", id);
         if (header) slots.push({ ...header, mutations: await waitForResult(records.getAll(range)) });
       }
@@ -194,12 +143,11 @@ export class IndexedDbStore implements SlotStore {
   }
 
   commitWrite(write: SlotWrite): Promise<boolean> {
-    return this.accessRecords("readwrite", async (records, prefix) => {
-      if (this.followsLocalStorage && !markedPrefixes.has(this.key))
-        getLocalStorage()?.setItem(this.key, MARKER);
+    return this.accessRecords(true, async (records, prefix) => {
+      if (this.hasMarker && !markedPrefixes.has(this.key)) getLocalStorage()?.setItem(this.key, MARKER);
       this.watchMarker(prefix);
       for (const { id, revision } of listExpectedRevisions(write)) {
-        const header = await waitForResult(records.get<SlotHeader>([...prefix, "header", id]));
+        const header = await waitForResult<SlotHeader | undefined>(records.get([...prefix, "header", id]));
         if ((header?.revision ?? 0) !== revision) return false;
       }
       for (const { id } of write.adoptedSlots)
@@ -210,51 +158,39 @@ export class IndexedDbStore implements SlotStore {
   }
 
   async replaceSlots(header: SlotHeader): Promise<void> {
-    await this.accessRecords("readwrite", async (records, prefix) => {
+    await this.accessRecords(true, async (records, prefix) => {
       records.delete(createPrefixRange(this.key));
       records.put(MARKER, this.key);
       putSlot(records, prefix, header, []);
     });
-    this.overwriteLocalValue();
+    await this.importValue();
   }
 
   /** Older libraries wrote to `localStorage`, or first to IndexedDB and then there. The higher revision is the newer. */
   private async importValue(): Promise<void> {
-    await this.accessRecords("readwrite", async (records, prefix) => {
-      const durableText = await waitForResult(records.get<string>(this.key));
-      if (durableText === MARKER) return;
-      const [slots] = [durableText, getLocalStorage()?.getItem(this.key)]
-        .flatMap((text) => (text && text !== MARKER ? [importSharedValue(this.key, text)] : []))
-        .sort(([left], [right]) => (right as Slot).revision - (left as Slot).revision);
-      if (slots === undefined) return;
+    await this.accessRecords(true, async (records, prefix) => {
+      const durableText = await waitForResult<string | undefined>(records.get(this.key));
+      const texts = durableText === MARKER ? [] : [durableText, getLocalStorage()?.getItem(this.key)];
+      const [slots = []] = texts
+        .map((text) => parseSlots(this.key, text))
+        .sort(([left], [right]) => (right?.revision ?? 0) - (left?.revision ?? 0));
       for (const { mutations, ...header } of slots) putSlot(records, prefix, header, mutations);
-      records.put(MARKER, this.key);
+      if (slots.length > 0) records.put(MARKER, this.key);
     });
-    this.overwriteLocalValue();
-  }
-
-  private overwriteLocalValue(): void {
     if (getLocalStorage()?.getItem(this.key)) getLocalStorage()?.setItem(this.key, MARKER);
   }
 
-  private watchMarker(prefix: string[]): void {
-    if (!this.followsLocalStorage || !getLocalStorage()?.getItem(this.key)) return;
+  private watchMarker(prefix: Prefix): void {
+    if (!this.hasMarker || !getLocalStorage()?.getItem(this.key)) return;
     markedPrefixes.set(this.key, prefix);
-    if (markerTimer.isRunning) return;
-    markerTimer.start(MARKER_POLL_MS, pollMarkers);
-    for (const type of ["storage", "pagehide", "visibilitychange"])
-      host.addEventListener?.(type, pollMarkers);
+    if (!markerTimer.isRunning) pollMarkers();
   }
 
-  /** Runs `action` in a transaction. `prefix` is the key and its generation. */
-  private async accessRecords<Result>(
-    mode: "readonly" | "readwrite",
-    action: (records: Records, prefix: string[]) => Promise<Result>,
-  ): Promise<Result> {
-    await deleteUnmarkedKeys();
-    return runTransaction(mode, async (records) => {
-      const [firstKey] = await waitForResult(records.getAllKeys(createPrefixRange(this.key), 1));
-      const prefix = [this.key, firstKey?.[1] ?? createSessionId()];
+  private async accessRecords<Result>(isWrite: boolean, action: Action<Result>): Promise<Result> {
+    await deleteIfUnmarked(this.key);
+    return runTransaction(isWrite, async (records) => {
+      const keys = await waitForResult(records.getAllKeys(createPrefixRange(this.key), 1));
+      const prefix: Prefix = [this.key, (keys as Prefix[])[0]?.[1] ?? createSessionId()];
       this.watchMarker(prefix);
       return action(records, prefix);
     });

@@ -98,7 +98,7 @@ export class OwnedSlot {
   /** Writes `state` and `changes`, and adopts the orphans. Unless it succeeds, the next write must repeat `changes`. */
   async writeSlot(state: string, changes: MutationChanges, isClosed: boolean): Promise<WriteResult> {
     await this.resolveFailedWrite();
-    // Another client's scan can hold the lock of a slot that has no write yet.
+    // A removal can delete the lock of a slot that has no write yet.
     while (!this.heldLocks.has(this.id) && !(await this.acquireLock(this.id))) this.id = createSessionId();
     for (const id of this.revision === 0 ? await this.store.listSlotIds() : [])
       if (id.startsWith(TOMBSTONE_PREFIX) && !this.revisionsAtOpen.has(id)) return { status: "removed" };

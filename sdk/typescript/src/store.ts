@@ -2,20 +2,16 @@
 // biome-ignore-all lint/complexity/noThisInStatic: the Node entry has a subclass of `ClientStore`.
 
 import { createSessionId, host } from "./platform.ts";
-import { type DatabaseFactory, getLocalStorage, IndexedDbStore } from "./store-indexeddb.ts";
+import { getLocalStorage, IndexedDbStore } from "./store-indexeddb.ts";
 import { type KeyValueStorage, KeyValueStore } from "./store-key-value.ts";
 import { runExclusively } from "./store-locks.ts";
 import { OwnedSlot, waitForClosingSlots } from "./store-slot.ts";
-import {
-  decodeValue,
-  encodeValue,
-  type SavedState,
-  type SlotStore,
-  TOMBSTONE_PREFIX,
-} from "./stored-value.ts";
+import type { SavedState, SlotStore } from "./stored-value.ts";
+import { decodeValue, encodeValue, TOMBSTONE_PREFIX } from "./stored-value.ts";
 
 /** `indexedDB`, a key-value storage, or in Node a `FileStorage`. */
-export type ClientStorage = DatabaseFactory | KeyValueStorage | { readonly directory: string };
+export type ClientStorage =
+  { open(name: string): unknown } | KeyValueStorage | { readonly directory: string };
 
 /** What earlier clients saved under one key, and where one new client saves. */
 export class ClientStore<AppState = unknown> {
@@ -26,7 +22,7 @@ export class ClientStore<AppState = unknown> {
 
   /** Use a different `key` for each user. It takes no lock and no mutation. Rejects if `storage` cannot be read. */
   static async open<AppState = unknown>(storage: ClientStorage, key: string): Promise<ClientStore<AppState>> {
-    const slotStore = this.createSlotStore(storage, checkKey(key));
+    const slotStore = this.createSlotStore(storage, key);
     await waitForClosingSlots(key);
     const slots = (await slotStore.readSlots()).sort((left, right) => left.savedMs - right.savedMs);
     const states = slots.map(({ state }) => decodeValue<SavedState>(state)).reverse();
@@ -36,7 +32,7 @@ export class ClientStore<AppState = unknown> {
 
   /** Deletes the mutations, the cursor and the application's state of `key`. Its running clients then close. */
   static async remove(storage: ClientStorage, key: string): Promise<void> {
-    const slotStore = this.createSlotStore(storage, checkKey(key));
+    const slotStore = this.createSlotStore(storage, key);
     await waitForClosingSlots(key);
     const [id, state] = [TOMBSTONE_PREFIX + createSessionId(), encodeValue({ rooms: [] })];
     await slotStore.replaceSlots({ id, revision: 1, savedMs: 0, queuedMs: 0, isClosed: true, state });
@@ -67,9 +63,4 @@ export class ClientStore<AppState = unknown> {
 export function isKeyValueStorage(storage: unknown): storage is KeyValueStorage {
   const { getItem, setItem } = (storage ?? {}) as Partial<KeyValueStorage>;
   return typeof getItem === "function" && typeof setItem === "function";
-}
-
-function checkKey(key: string): string {
-  if (typeof key !== "string") throw new TypeError(`key has the type ${typeof key}, expected a string`);
-  return key;
 }

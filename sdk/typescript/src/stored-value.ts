@@ -4,7 +4,6 @@ import type { MutationBody } from "./requests.ts";
 import type { ReleaseLock } from "./store-locks.ts";
 import { getTypeTag } from "./values.ts";
 
-/** Versions 1 and 2 had one value for all clients of a key. `store-import.ts` reads them. */
 export const FORMAT_VERSION = 3;
 
 export interface SavedMutation {
@@ -80,6 +79,14 @@ export interface SlotStore {
 
 export function listExpectedRevisions({ header, adoptedSlots }: SlotWrite): SlotRevision[] {
   return [{ id: header.id, revision: header.revision - 1 }, ...adoptedSlots];
+}
+
+/** Returns the slot that `writes` make of one with the mutations `rows`. */
+export function applyWrites(writes: SlotWrite[], rows: Slot["mutations"] = []): Slot {
+  const newRows = [...new Map([...rows, ...writes.flatMap(({ changes }) => changes)])];
+  const mutations = newRows.filter((row): row is [number, string] => row[1] !== null);
+  mutations.sort((left, right) => left[0] - right[0]);
+  return { ...(writes[writes.length - 1] as SlotWrite).header, mutations };
 }
 
 /** `ClientStore.remove` leaves an empty slot with this prefix, from which running clients learn of it. */

@@ -237,9 +237,9 @@ test.for(["with", "without"])(
     socket.refuseRequest(2, "paused");
     await vi.advanceTimersByTimeAsync(10);
     const value = JSON.parse(storage.text as string);
-    const { memberships, ...unnamedState } = JSON.parse(value.slots[0].state);
+    const { memberships, ...unnamedState } = JSON.parse(value.headers[0].state);
     expect(memberships).toHaveLength(1);
-    if (kind === "without") value.slots[0].state = JSON.stringify(unnamedState);
+    if (kind === "without") value.headers[0].state = JSON.stringify(unnamedState);
 
     const nextSocket = await connectAnn(
       await startAnn(new TestStorage(JSON.stringify(value)), { subscriptions }),
