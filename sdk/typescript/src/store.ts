@@ -27,7 +27,7 @@ export class ClientStore<AppState = unknown> {
     const slots = (await slotStore.readSlots()).sort((left, right) => left.savedMs - right.savedMs);
     const states = slots.map(({ state }) => decodeValue<SavedState>(state)).reverse();
     const subject = states.find((state) => state.subject !== undefined)?.subject;
-    return new this({ rooms: [], ...states[0], subject }, new OwnedSlot(slotStore, key, slots));
+    return new this({ ...(states[0] ?? { rooms: [] }), subject }, new OwnedSlot(slotStore, key, slots));
   }
 
   /** Deletes the mutations, the cursor and the application's state of `key`. Its running clients then close. */

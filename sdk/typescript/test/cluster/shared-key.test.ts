@@ -2,49 +2,20 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { ClientStore, CurlewClient, type KeyValueStorage } from "../../src/node.ts";
-import { NodeProxy } from "../conformance/proxy.ts";
 import { launchBrowser } from "./browser.ts";
 import { serveClientPage } from "./client-page.ts";
-import {
-  createRange,
-  type DevCluster,
-  LEDGER_APP_DIRECTORY,
-  startDevCluster,
-  TEST_TIMEOUT_MS,
-  WAIT_OPTIONS,
-} from "./local-cluster.ts";
+import { createRange, WAIT_OPTIONS } from "./local-cluster.ts";
+import { ledgerCluster, listValues, startOfflineProxy } from "./persistence-cluster.ts";
 
 const CALLS_PER_CLIENT = 20;
 
-vi.setConfig({ testTimeout: TEST_TIMEOUT_MS, hookTimeout: TEST_TIMEOUT_MS });
-
-let cluster: DevCluster;
-let token: string;
-
-beforeAll(async () => {
-  cluster = await startDevCluster(LEDGER_APP_DIRECTORY, 1);
-  token = await cluster.mintToken();
-});
-
-afterAll(() => cluster?.stop());
-
-async function startOfflineProxy(): Promise<{ proxy: NodeProxy; urls: string[] }> {
-  const proxy = new NodeProxy(cluster.urls[0] as string);
-  proxy.isRefusing = true;
-  onTestFinished(() => proxy.close());
-  return { proxy, urls: [await proxy.listen()] };
-}
-
 /** Checks that each of `keys` names a ledger that gets each value once, in order. */
 async function checkLedgers(keys: string[]): Promise<void> {
-  const client = new CurlewClient({ urls: cluster.urls, token });
-  onTestFinished(() => client.close());
   for (const key of keys) {
-    const listValues = () => client.query<number[]>("listValues", { key });
-    await vi.waitUntil(async () => (await listValues()).length >= CALLS_PER_CLIENT, WAIT_OPTIONS);
-    expect(await listValues(), key).toEqual(createRange(0, CALLS_PER_CLIENT));
+    await vi.waitUntil(async () => (await listValues(key)).length >= CALLS_PER_CLIENT, WAIT_OPTIONS);
+    expect(await listValues(key), key).toEqual(createRange(0, CALLS_PER_CLIENT));
   }
 }
 
@@ -56,10 +27,10 @@ test("the saved mutations of closed tabs commit through the tab that stays open"
     const page = await context.newPage();
     await page.goto(pageUrl);
     await page.evaluate(`(async () => {
-      const store = await curlew.ClientStore.open(localStorage, "ann");
+      const store = await curlew.ClientStore.open(indexedDB, "ann");
       window.outcomes = { own: [], restored: [] };
       const onRestoredMutation = ({ result, error }) => outcomes.restored.push(error?.code ?? result);
-      const options = ${JSON.stringify({ urls, token })};
+      const options = ${JSON.stringify({ ...ledgerCluster, urls })};
       window.client = new curlew.CurlewClient({ ...options, timeoutMs: Infinity, persistence: { store, onRestoredMutation } });
     })()`);
     return page;
@@ -83,7 +54,7 @@ test("the saved mutations of closed tabs commit through the tab that stays open"
 
   proxy.isRefusing = false;
   await checkLedgers(["tab0", "tab1", "tab2"]);
-  await survivor.waitForFunction(`JSON.parse(localStorage.ann).mutations.length === 0`);
+  await survivor.waitForFunction(`outcomes.own.length + outcomes.restored.length >= ${3 * CALLS_PER_CLIENT}`);
   const { own, restored } = await survivor.evaluate<Record<string, number[]>>("outcomes");
   const values = createRange(0, CALLS_PER_CLIENT);
   expect(own).toEqual(values);
@@ -100,7 +71,7 @@ function createStorage(items: Map<string, string>): KeyValueStorage {
 
 async function startClient(storage: KeyValueStorage, urls: string[]): Promise<CurlewClient> {
   const persistence = { store: await ClientStore.open(storage, "ann") };
-  const client = new CurlewClient({ urls, token, timeoutMs: Infinity, persistence });
+  const client = new CurlewClient({ ...ledgerCluster, urls, timeoutMs: Infinity, persistence });
   onTestFinished(() => client.close());
   return client;
 }
@@ -138,7 +109,7 @@ test("a running client whose mutations another process takes over reports them a
   const values = createRange(0, CALLS_PER_CLIENT);
   const takenOutcomes = appendValues(first, "taken", values);
   await first.saveState();
-  await startClient(createStorage(items), secondLink.urls);
+  await (await startClient(createStorage(items), secondLink.urls)).saveState();
   const laterOutcomes = appendValues(first, "later", values);
   firstLink.proxy.isRefusing = false;
   expect(await takenOutcomes).toEqual(values.map(() => "unknown"));

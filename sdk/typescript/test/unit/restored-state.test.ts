@@ -2,19 +2,19 @@
 
 import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
-import { ClientStore, type PersistenceOptions } from "../../src/index.ts";
-import { CLUSTER_TIME_MS, createPosition, type FakeSocket, Harness, settleCall } from "./harness.ts";
-import { createToken, startClient, TestStorage } from "./saved-state.ts";
+import { ClientStore } from "../../src/index.ts";
+import { CLUSTER_TIME_MS, createPosition, Harness, settleCall } from "./harness.ts";
+import {
+  commitMutations,
+  commitNames,
+  connectAnn,
+  createToken,
+  readAppState,
+  startAnn,
+  TestStorage,
+} from "./saved-state.ts";
 
 const POLL_MS = 1_100;
-
-function startAnn(storage: TestStorage, options?: Partial<PersistenceOptions>): Promise<Harness> {
-  return startClient(storage, options, createToken("ann"));
-}
-
-function connectAnn(harness: Harness): Promise<FakeSocket> {
-  return harness.acceptConnection({ subject: "ann" });
-}
 
 /** Returns another storage object on the same value, as a separate process has. */
 function shareStorage(storage: TestStorage): TestStorage {
@@ -28,23 +28,6 @@ async function saveAndClose({ client }: Harness, name: string): Promise<void> {
   settleCall(client.mutate(name));
   client.close();
   await vi.advanceTimersByTimeAsync(100);
-}
-
-/** Answers mutations until no more are sent, and returns their frames. */
-async function commitMutations(socket: FakeSocket) {
-  const committedFrames = [];
-  for (;;) {
-    await vi.advanceTimersByTimeAsync(200);
-    const frames = socket.takeFrames("mutate");
-    if (frames.length === 0) return committedFrames;
-    for (const { id, name } of frames)
-      socket.deliverFrame({ reply: { id, result: name, ...createPosition(9) } });
-    committedFrames.push(...frames);
-  }
-}
-
-async function readAppState(storage: TestStorage): Promise<unknown> {
-  return (await ClientStore.open(new TestStorage(storage.text), "key")).appState;
 }
 
 test("the state of a version 1 library loads whole", async () => {
@@ -371,10 +354,6 @@ test("a client that closes inside a record saves the whole record", async () => 
 
 function startAnnWithStore(store: ClientStore): Harness {
   return new Harness({ token: createToken("ann"), persistence: { store } });
-}
-
-async function commitNames(harness: Harness): Promise<string[]> {
-  return (await commitMutations(await connectAnn(harness))).map(({ name }) => name);
 }
 
 test.for([0, 1, 2])("store %i of three gives the saved mutations to the first client", async (index) => {

@@ -1,7 +1,8 @@
 // A storage and clients for the tests of `persistence`.
 
+import { vi } from "vitest";
 import { type ClientOptions, ClientStore, type PersistenceOptions } from "../../src/index.ts";
-import { Harness } from "./harness.ts";
+import { createPosition, type FakeSocket, Harness } from "./harness.ts";
 
 export class TestStorage {
   isFailing = false;
@@ -25,6 +26,35 @@ export async function startClient(
 ): Promise<Harness> {
   const store = await ClientStore.open(storage, "key");
   return new Harness({ token, persistence: { store, ...options }, onListenerError: () => {} });
+}
+
+export function startAnn(storage: TestStorage, options?: Partial<PersistenceOptions>): Promise<Harness> {
+  return startClient(storage, options, createToken("ann"));
+}
+
+export function connectAnn(harness: Harness): Promise<FakeSocket> {
+  return harness.acceptConnection({ subject: "ann" });
+}
+
+/** Answers mutations until no more are sent, and returns their frames. */
+export async function commitMutations(socket: FakeSocket) {
+  const committedFrames = [];
+  for (;;) {
+    await vi.advanceTimersByTimeAsync(200);
+    const frames = socket.takeFrames("mutate");
+    if (frames.length === 0) return committedFrames;
+    for (const { id, name } of frames)
+      socket.deliverFrame({ reply: { id, result: name, ...createPosition(9) } });
+    committedFrames.push(...frames);
+  }
+}
+
+export async function commitNames(harness: Harness): Promise<string[]> {
+  return (await commitMutations(await connectAnn(harness))).map(({ name }) => name);
+}
+
+export async function readAppState(storage: TestStorage): Promise<unknown> {
+  return (await ClientStore.open(new TestStorage(storage.text), "key")).appState;
 }
 
 export function createToken(subject: string): string {
