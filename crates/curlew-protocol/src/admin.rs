@@ -29,6 +29,9 @@ pub enum AdminRequest {
     ReadLog {
         /// The first record to return, or `None` for the oldest retained one.
         from: Option<Seq>,
+        /// The epoch of the records that the caller has read. One that the node has not retired gets `unknown_epoch`.
+        #[serde(default)]
+        epoch: Option<Epoch>,
     },
     /// Adds a node as a learner, which votes once it has caught up. Responds `{}`.
     AddMember {
@@ -42,9 +45,21 @@ pub enum AdminRequest {
         /// The node's name.
         name: NodeName,
     },
-    /// Starts a new epoch from the newest log among the members that answer, though acknowledged
+    /// Lets a sealed member join the running epoch, after it has kept its files. Responds [`ReadmitReport`].
+    ReadmitMember {
+        /// The node's name.
+        name: NodeName,
+    },
+    /// Seals the members that are not lost, and starts a new epoch from their newest log, though acknowledged
     /// writes may be missing from it. Responds `{}`.
-    Recover {},
+    Recover {
+        /// The members whose writes are given up. Every other member must answer, and none of these may.
+        #[serde(default)]
+        lost: Vec<NodeName>,
+        /// The member whose epoch continues, if the members' epochs have diverged.
+        #[serde(default)]
+        from: Option<NodeName>,
+    },
     /// A step of `curlew backup`.
     Backup(BackupRequest),
     /// A step of `curlew restore`.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use curlew_queue::Share;
 use curlew_types::{
     ACKNOWLEDGE_PROCEDURE, Arguments, Auth, CallError, CallId, CallResult, Cursor, EndedBranches, Epoch,
-    Event, Gap, NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress, Seq, SessionCall,
+    Event, Gap, Lineage, NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress, Seq, SessionCall,
 };
 use serde::{Deserialize, Serialize};
 
@@ -364,6 +364,8 @@ pub struct LinkStatus {
     pub unavailable: Option<UnavailableReason>,
     /// The cluster of which the node knows itself to be a member. `init` and `restore` draw it, and a recovery keeps it.
     pub cluster_id: Option<u64>,
+    /// The epoch that the node has applied, and those that it has retired.
+    pub lineage: Lineage,
     /// The node's estimate of cluster time, which is not before its last record's.
     pub time_ms: u64,
     /// The least time between two batches of calls on a link, which bounds the messages that the node reads.

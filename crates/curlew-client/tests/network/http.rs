@@ -162,7 +162,10 @@ async fn clock_skew_costs_one_attempt_even_after_a_lost_response() {
         assert_eq!((reply.result, requests.len()), (Ok(Payload::NULL), 3));
         let (client, requests) = start_servers(&servers).await;
         for _ in 0..2 {
-            client.send_admin::<serde_json::Value>(&AdminRequest::Recover {}).await.unwrap();
+            client
+                .send_admin::<serde_json::Value>(&AdminRequest::Recover { lost: Vec::new(), from: None })
+                .await
+                .unwrap();
         }
         assert_eq!(requests.lock().unwrap().len(), 3);
     }
@@ -228,7 +231,8 @@ async fn large_deploy_may_spend_its_remaining_retry_time_on_its_upload() {
 #[tokio::test]
 async fn admin_change_is_not_resent_after_a_lost_response() {
     let (client, requests) = start_servers(&[Behaviour::DropConnection, Behaviour::Succeed]).await;
-    let result = client.send_admin::<serde_json::Value>(&AdminRequest::Recover {}).await;
+    let result =
+        client.send_admin::<serde_json::Value>(&AdminRequest::Recover { lost: Vec::new(), from: None }).await;
     assert!(matches!(result, Err(HttpError::NoResponse { .. })), "{result:?}");
     assert_eq!(requests.lock().unwrap().len(), 1);
     client.send_admin::<serde_json::Value>(&AdminRequest::Verify {}).await.unwrap();
@@ -242,9 +246,9 @@ async fn admin_request_passes_over_a_frozen_endpoint() {
         assert_eq!(requests.lock().unwrap().len(), 1);
     };
     tokio::join!(
-        send_request(AdminRequest::ReadLog { from: None }),
+        send_request(AdminRequest::ReadLog { from: None, epoch: None }),
         send_request(AdminRequest::Verify {}),
-        send_request(AdminRequest::Recover {})
+        send_request(AdminRequest::Recover { lost: Vec::new(), from: None })
     );
 }
 

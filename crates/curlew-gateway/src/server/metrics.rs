@@ -158,10 +158,12 @@ pub(super) struct Exporter {
 struct StatusGauges {
     ready: IntGauge,
     is_leader: IntGauge,
+    is_sealed: IntGauge,
     has_leader: IntGauge,
     term: IntGauge,
     applied_seq: IntGauge,
     member_ready: IntGaugeVec,
+    member_voter: IntGaugeVec,
     member_lag: IntGaugeVec,
 }
 
@@ -175,6 +177,8 @@ impl Exporter {
         let status = StatusGauges {
             ready: public.add_gauge("curlew_ready", "1 if /readyz succeeds."),
             is_leader: public.add_gauge("curlew_is_leader", "1 if this node is the leader."),
+            is_sealed: public
+                .add_gauge("curlew_is_sealed", "1 if this node is sealed, and waits for an operator."),
             has_leader: public.add_gauge("curlew_has_leader", "1 if this process knows of a leader."),
             term: public.add_gauge("curlew_term", "The Raft term."),
             applied_seq: public
@@ -184,6 +188,7 @@ impl Exporter {
                 "member",
                 "1 if the member reports that it is ready.",
             ),
+            member_voter: public.add_gauges("curlew_member_voter", "member", "1 if the member votes."),
             member_lag: public.add_gauges(
                 "curlew_member_lag_records",
                 "member",
@@ -220,14 +225,17 @@ impl StatusGauges {
     fn update(&self, status: &NodeStatus) {
         self.ready.set(status.ready.into());
         self.is_leader.set((status.role == Role::Leader).into());
+        self.is_sealed.set((status.role == Role::Sealed).into());
         self.has_leader.set(status.leader.is_some().into());
         self.term.set(status.term as i64);
         self.applied_seq.set(status.applied_seq.0 as i64);
         self.member_ready.reset();
+        self.member_voter.reset();
         self.member_lag.reset();
         let newest_seq = status.members.iter().filter_map(|member| member.applied_seq).max();
         for member in &status.members {
             self.member_ready.with_label_values(&[&*member.name]).set(member.ready.into());
+            self.member_voter.with_label_values(&[&*member.name]).set(member.voter.into());
             if let Some((seq, newest_seq)) = member.applied_seq.zip(newest_seq) {
                 self.member_lag.with_label_values(&[&*member.name]).set((newest_seq.0 - seq.0) as i64);
             }

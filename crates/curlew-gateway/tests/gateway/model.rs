@@ -224,6 +224,11 @@ impl Cluster {
         LinkStatus {
             unavailable: self.nodes[node].unavailable,
             cluster_id: Some(1),
+            lineage: curlew_types::Lineage {
+                cluster_id: 1,
+                epoch: self.epoch,
+                retired_epochs: (1..self.epoch.0).map(Epoch).collect(),
+            },
             time_ms: self.time_ms,
             batch_interval_us: 0,
             node: status,

@@ -115,9 +115,14 @@ pub enum RestoreRequest {
         data: Binary,
     },
     /// Loads the files, and creates the cluster from them if they hold this state. Responds `{}`.
-    Finish(BackupSummary),
-    /// Like `Finish`, but every declared task is paused in the cluster's first state.
-    FinishWithPausedTasks(BackupSummary),
+    Finish {
+        /// The expected state.
+        summary: BackupSummary,
+        /// Whether every declared task is paused in the cluster's first state.
+        pause_tasks: bool,
+        /// How many blocks of 2^32 serial keys each table skips.
+        serial_block_count: u16,
+    },
 }
 
 /// A read of tables.

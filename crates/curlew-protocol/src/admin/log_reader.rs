@@ -42,7 +42,7 @@ impl LogReader {
 
     /// Returns the request for the next page.
     pub fn create_request(&self) -> AdminRequest {
-        AdminRequest::ReadLog { from: self.next }
+        AdminRequest::ReadLog { from: self.next, epoch: self.cursor.map(|cursor| cursor.epoch) }
     }
 
     /// Advances past `page`, and returns its records as JSON Lines.
@@ -100,7 +100,10 @@ mod tests {
         let mut reader = LogReader::new(None, false);
         assert_eq!(reader.accept_page(create_page(1, 5, 9)).unwrap(), "{}\n");
         assert_eq!(reader.get_delay(), Some(Duration::ZERO));
-        assert_eq!(reader.create_request(), AdminRequest::ReadLog { from: Some(Seq(5)) });
+        assert_eq!(
+            reader.create_request(),
+            AdminRequest::ReadLog { from: Some(Seq(5)), epoch: Some(Epoch(1)) }
+        );
         reader.accept_page(create_page(1, 10, 50)).unwrap();
         assert_eq!(reader.get_delay(), None);
     }

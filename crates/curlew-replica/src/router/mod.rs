@@ -336,6 +336,7 @@ impl Router {
         Box::new(LinkStatus {
             unavailable: self.unavailable,
             cluster_id: self.consensus.cluster_id,
+            lineage: self.version.get_lineage().clone(),
             time_ms,
             batch_interval_us: self.batch_interval.as_micros() as u32,
             node,

@@ -8,7 +8,7 @@ use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role};
 use curlew_protocol::watch_link::{EvaluationId, Watch};
 use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
-use curlew_types::{Arguments, Auth, CallError, Cursor, RoomAddress, Seq, SystemCode, Term};
+use curlew_types::{Arguments, Auth, CallError, Cursor, Epoch, RoomAddress, Seq, SystemCode, Term};
 use rand::Rng;
 
 use super::barriers::{Released, Usage};
@@ -46,6 +46,7 @@ enum RequestKind {
     },
     ReadLog {
         from: Option<Seq>,
+        epoch: Option<Epoch>,
     },
     Bulk(BulkRequest),
     Refusal(Box<UnconfirmedRefusal>),
@@ -204,11 +205,12 @@ impl Router {
             AdminRequest::Init {} => AdminOperation::Initialize,
             AdminRequest::AddMember { name, peer_address } => AdminOperation::AddMember(name, peer_address),
             AdminRequest::RemoveMember { name } => AdminOperation::RemoveMember(name),
-            AdminRequest::Recover {} => AdminOperation::Recover,
-            AdminRequest::ReadLog { from } => {
+            AdminRequest::ReadmitMember { name } => AdminOperation::ReadmitMember(name),
+            AdminRequest::Recover { lost, from } => AdminOperation::Recover { lost, from },
+            AdminRequest::ReadLog { from, epoch } => {
                 return self.accept_request(
                     now,
-                    Request { address, kind: RequestKind::ReadLog { from } },
+                    Request { address, kind: RequestKind::ReadLog { from, epoch } },
                     outbox,
                 );
             }
@@ -386,7 +388,10 @@ impl Router {
                 return outbox.push(Output::Subscriptions(SubscriptionsInput::BarrierEnded(id, true)));
             }
             RequestKind::Bulk(request) => return self.dispatch_bulk_request(address, request, outbox),
-            RequestKind::ReadLog { from } => {
+            RequestKind::ReadLog { from, epoch } => {
+                if let Some(Err(error)) = epoch.map(|epoch| version.get_lineage().check_epoch(epoch)) {
+                    return outbox.refuse_admin(address, error);
+                }
                 return outbox.push(Output::Driver(DriverInput::ReadLog(address, from, version)));
             }
         };

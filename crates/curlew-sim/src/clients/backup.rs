@@ -72,7 +72,11 @@ impl World {
         let host = self.random.draw_item(&self.faults.members);
         self.poll_until(STATUS_INTERVAL, "the restored cluster is ready", |world| {
             if world.upload_backup(host, backup) {
-                let finish = RestoreRequest::Finish(backup.summary.clone());
+                let finish = RestoreRequest::Finish {
+                    summary: backup.summary.clone(),
+                    pause_tasks: false,
+                    serial_block_count: 1,
+                };
                 world.try_admin_request(host, AdminRequest::Restore(finish));
             }
             world.are_members_ready()

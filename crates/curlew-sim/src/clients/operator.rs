@@ -131,12 +131,17 @@ impl World {
         }
         let last_seq = self.checker.newest_cursor.map_or(0, |cursor| cursor.position.seq.0);
         let from = Seq(last_seq.saturating_sub(self.random.draw_scaled(1, 64)).max(1));
-        self.send_admin_request(gateway, AdminRequest::ReadLog { from: Some(from) }, move |_, result| {
-            let Some(Ok(body)) = result else { return };
-            let page: LogPage = serde_json::from_str(&body).expect("the response is a page");
-            let is_consecutive =
-                (from.0..).zip(&page.lines).all(|(seq, line)| line.starts_with(&format!("{{\"seq\":{seq},")));
-            assert!(is_consecutive, "a page of the log from {from} has other records: {:?}", page.lines);
-        });
+        self.send_admin_request(
+            gateway,
+            AdminRequest::ReadLog { from: Some(from), epoch: None },
+            move |_, result| {
+                let Some(Ok(body)) = result else { return };
+                let page: LogPage = serde_json::from_str(&body).expect("the response is a page");
+                let is_consecutive = (from.0..)
+                    .zip(&page.lines)
+                    .all(|(seq, line)| line.starts_with(&format!("{{\"seq\":{seq},")));
+                assert!(is_consecutive, "a page of the log from {from} has other records: {:?}", page.lines);
+            },
+        );
     }
 }

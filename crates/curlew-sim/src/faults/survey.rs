@@ -42,10 +42,14 @@ impl World {
         finish: impl FnOnce(&mut Self, AdminResult) + 'static,
     ) {
         self.faults.is_recover_command_running = true;
-        self.send_admin_request(gateway, AdminRequest::Recover {}, |world, result| {
-            world.faults.is_recover_command_running = false;
-            finish(world, result);
-        });
+        self.send_admin_request(
+            gateway,
+            AdminRequest::Recover { lost: Vec::new(), from: None },
+            |world, result| {
+                world.faults.is_recover_command_running = false;
+                finish(world, result);
+            },
+        );
     }
 
     /// Judges the survey that `host` starts now, when its time is over.

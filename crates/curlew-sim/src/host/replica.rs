@@ -136,7 +136,7 @@ impl Replica {
         let mut is_started = false;
         for input in self.driver.inbox.iter().take(input_limit).filter(|_| self.driver.machine.is_some()) {
             match (input, &mut self.observations.survey) {
-                (DriverInput::Admin(_, AdminOperation::Recover), survey) => {
+                (DriverInput::Admin(_, AdminOperation::Recover { .. }), survey) => {
                     (*survey, is_started) = (Some(Survey::new(now)), true)
                 }
                 (DriverInput::Peer(name, message), Some(survey)) => {

@@ -18,7 +18,11 @@ fn upload_backup(world: &mut World, host: HostId, backup: &Backup) {
 fn a_restore_is_repeated_after_a_crash_before_or_after_its_commit() {
     run_scenario::<3>(|world, members| {
         let backup = world.take_backup();
-        let finish = AdminRequest::Restore(RestoreRequest::Finish(backup.summary.clone()));
+        let finish = AdminRequest::Restore(RestoreRequest::Finish {
+            summary: backup.summary.clone(),
+            pause_tasks: false,
+            serial_block_count: 1,
+        });
         world.run_with_empty_nodes(members, |world| {
             upload_backup(world, 0, &backup);
             world.stop_process(0, Exit::Kill);

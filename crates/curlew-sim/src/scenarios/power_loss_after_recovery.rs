@@ -18,10 +18,14 @@ fn a_recovery_of_copies_survives_a_power_loss_after_its_reply() {
         }
         world.run_for(ms(2000));
         members.into_iter().for_each(|host| world.slow_threads(host, &[ThreadKind::LogWriter], ms(5000)));
-        world.send_admin_request(members[0], AdminRequest::Recover {}, move |world, result| {
-            assert!(result.unwrap().is_ok());
-            members.into_iter().for_each(|host| world.restart_process(host, Exit::PowerLoss, ms(1)));
-        });
+        world.send_admin_request(
+            members[0],
+            AdminRequest::Recover { lost: Vec::new(), from: None },
+            move |world, result| {
+                assert!(result.unwrap().is_ok());
+                members.into_iter().for_each(|host| world.restart_process(host, Exit::PowerLoss, ms(1)));
+            },
+        );
         world.wait_until("the recovery has ended", |world| {
             world.clients.is_idle() && world.are_members_ready()
         });

@@ -22,9 +22,11 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
         let reason = world.get_node_status(asked).not_ready_reason.as_deref().unwrap();
         assert!(reason.contains("a majority has lost data"), "every member has answered: {reason}");
 
-        world.send_admin_request(asked, AdminRequest::Recover {}, |_, result| {
-            assert!(result.unwrap().is_ok())
-        });
+        world.send_admin_request(
+            asked,
+            AdminRequest::Recover { lost: Vec::new(), from: None },
+            |_, result| assert!(result.unwrap().is_ok()),
+        );
         world.run_for(ms(500));
         assert_eq!(world.checker.coverage.get_count(Path::EpochChanged), 0);
         world.open_routes(&reports);
@@ -44,7 +46,11 @@ fn a_pause_of_the_asked_node_makes_no_member_count_as_lost() {
         // The members' answers are in flight when the pause begins.
         let answers = list_routes(&members[1..], &members[..1]);
         world.close_routes(&answers, Closure::Hold);
-        world.send_admin_request(members[0], AdminRequest::Recover {}, |_, _| {});
+        world.send_admin_request(
+            members[0],
+            AdminRequest::Recover { lost: Vec::new(), from: None },
+            |_, _| {},
+        );
         world.run_for(ms(20));
         world.stall_threads(members[0], &ThreadKind::ALL, ms(2700));
         world.open_routes(&answers);

@@ -11,7 +11,9 @@ use crate::world::{HostId, World};
 /// Runs `curlew recover` on `host`, and waits until it is ready.
 pub(super) fn recover_on(world: &mut World, host: HostId) {
     world.run_for(ms(2000));
-    world.send_admin_request(host, AdminRequest::Recover {}, |_, result| assert!(result.unwrap().is_ok()));
+    world.send_admin_request(host, AdminRequest::Recover { lost: Vec::new(), from: None }, |_, result| {
+        assert!(result.unwrap().is_ok())
+    });
     world.wait_until("the recovery has ended", |world| {
         world.clients.is_idle() && world.servers[host].is_ready()
     });

@@ -1,7 +1,7 @@
 //! `curlew member`: lists and changes the cluster's members.
 
 use curlew_client::HttpClient;
-use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::admin::{AdminRequest, ReadmitReport};
 use serde::de::IgnoredAny;
 
 use super::status::format_members;
@@ -28,6 +28,11 @@ enum Action {
         #[arg(value_name = "HOST:PORT")]
         peer_address: String,
     },
+    /// Let a sealed node join the running epoch, after it has kept its files
+    Readmit {
+        /// The node's --name
+        name: String,
+    },
     /// Remove a member
     Remove {
         /// The node's --name
@@ -43,12 +48,33 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         Action::Add { name, peer_address } => {
             (format!("added {name}"), AdminRequest::AddMember { name: name.into(), peer_address })
         }
+        Action::Readmit { name } => {
+            let report =
+                client.send_admin(&AdminRequest::ReadmitMember { name: name.as_str().into() }).await?;
+            return print_result(describe_readmission(&name, &report));
+        }
         Action::Remove { name } => {
             (format!("removed {name}"), AdminRequest::RemoveMember { name: name.into() })
         }
     };
     client.send_admin::<IgnoredAny>(&request).await?;
     print_result(result)
+}
+
+fn describe_readmission(name: &str, report: &ReadmitReport) -> String {
+    let Some(prefix) = &report.kept_prefix else {
+        return format!("readmitted {name}; the cluster lacks 0 of its records");
+    };
+    let comparison = match report.missing_record_count {
+        Some(count) => format!("the cluster lacks {count} of its records"),
+        None => "the logs no longer show how many of its records the cluster lacks".to_owned(),
+    };
+    format!(
+        "readmitted {name}; {comparison}\n\
+         It has kept its files. Read them on its machine, with its data directory as DIR:\n  \
+         curlew log --data-dir DIR/{prefix}\n  \
+         curlew export TABLE --data-dir DIR/{prefix}"
+    )
 }
 
 /// Prefers a ready endpoint, because a removed or isolated node sees healthy members as unreachable.

@@ -2,16 +2,23 @@
 
 use anyhow::ensure;
 use curlew_protocol::admin::AdminRequest;
+use curlew_types::NodeName;
 use serde::de::IgnoredAny;
 
 use crate::connection::ConnectionOptions;
-use crate::output::print_result;
+use crate::output::{print_notice, print_result};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// Confirm that acknowledged writes may be lost
     #[arg(long)]
     accept_data_loss: bool,
+    /// The members whose writes are given up; every other member must answer
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    lost: Vec<NodeName>,
+    /// The member whose epoch continues, if earlier recoveries have left several
+    #[arg(long, value_name = "NAME")]
+    from: Option<NodeName>,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -22,6 +29,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         "recovery loses every write that only the missing nodes hold; confirm it with --accept-data-loss"
     );
     let client = options.connection.resolve()?.create_http_client()?;
-    client.send_admin::<IgnoredAny>(&AdminRequest::Recover {}).await?;
+    let lost_names = options.lost.join(", ");
+    client
+        .send_admin::<IgnoredAny>(&AdminRequest::Recover { lost: options.lost, from: options.from })
+        .await?;
+    if !lost_names.is_empty() {
+        print_notice(format_args!(
+            "The cluster keeps fewer copies until these members rejoin: {lost_names}. Start each on an empty \
+             directory, or start it on its own data and run `curlew member readmit NAME`."
+        ));
+    }
     print_result("recovery has started a new epoch")
 }

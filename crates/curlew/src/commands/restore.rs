@@ -31,6 +31,9 @@ pub struct Options {
     /// Pause every task before the cluster starts, so that overdue ones wait for `curlew resume`
     #[arg(long)]
     pause_tasks: bool,
+    /// Skip N times 2^32 serial keys; add 1 for each restore or recovery that has followed the backup
+    #[arg(long = "serial-blocks", value_name = "N", default_value_t = 1)]
+    serial_block_count: u16,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -63,9 +66,12 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     drop(bar);
 
     let spinner = create_spinner("loading the backup and verifying its state hash");
-    let create_finish =
-        if options.pause_tasks { RestoreRequest::FinishWithPausedTasks } else { RestoreRequest::Finish };
-    session.send::<IgnoredAny>(AdminRequest::Restore(create_finish(summary.clone()))).await?;
+    let finish = RestoreRequest::Finish {
+        summary: summary.clone(),
+        pause_tasks: options.pause_tasks,
+        serial_block_count: options.serial_block_count,
+    };
+    session.send::<IgnoredAny>(AdminRequest::Restore(finish)).await?;
     spinner.set_message("copying it to the other nodes");
     wait_for_members(&session.connection).await?;
     drop(spinner);

@@ -6,6 +6,7 @@
 
 mod availability;
 mod binding;
+mod epochs;
 mod freshness;
 mod leader;
 mod link;
@@ -18,11 +19,12 @@ use curlew_protocol::link::{
     LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId, UnavailableReason,
 };
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Cursor, NodeName, Position, Seq};
+use curlew_types::{Cursor, Epoch, NodeName, Position, Seq};
 use rand_chacha::ChaCha8Rng;
 
 use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
 use self::binding::{Affiliation, ClusterBinding};
+use self::epochs::FollowedEpoch;
 use self::freshness::StreamFreshness;
 use self::leader::LeaderRoute;
 use self::link::Link;
@@ -58,6 +60,7 @@ struct Survey {
 pub(super) struct Upstream {
     is_embedded: bool,
     binding: ClusterBinding,
+    followed_epoch: FollowedEpoch,
     active: Option<Link>,
     /// Requests for the active link, sent as one batch.
     outgoing: Vec<LinkRequest>,
@@ -86,6 +89,7 @@ impl Upstream {
         Self {
             is_embedded: *topology == Topology::Embedded,
             binding: ClusterBinding::default(),
+            followed_epoch: FollowedEpoch::default(),
             active: None,
             outgoing: Vec::new(),
             standbys: StandbyLinks::new(now, topology, rng),
@@ -307,7 +311,7 @@ impl Upstream {
         &mut self,
         now: Duration,
         id: LinkId,
-        status: Box<LinkStatus>,
+        mut status: Box<LinkStatus>,
         rng: &mut ChaCha8Rng,
         outputs: &mut OutputQueue,
     ) {
@@ -322,6 +326,9 @@ impl Upstream {
         let is_local = link.target == LinkTarget::Local;
         if !is_local && !self.accepts_node(&status) {
             return self.ignore_node(now, id, &status.node.name, outputs);
+        }
+        if let Some(previous_epoch) = self.followed_epoch.review_status(&mut status) {
+            self.leave_epoch(now, previous_epoch, id, outputs);
         }
         let is_active = self.get_active_id() == Some(id);
         let is_authoritative = is_active || !self.is_serving(now);
@@ -373,6 +380,16 @@ impl Upstream {
         );
         let links = self.iterate_links().filter(|link| link.affiliation == Affiliation::Cluster(previous_id));
         for id in Vec::from_iter(links.chain(&self.leader_route.relay).map(|link| link.id)) {
+            self.close_link(now, id, outputs);
+        }
+    }
+
+    /// Closes the links whose nodes last served `epoch`, except `kept_id`, which has just reported its successor.
+    fn leave_epoch(&mut self, now: Duration, epoch: Epoch, kept_id: LinkId, outputs: &mut OutputQueue) {
+        let is_serving = |status: &LinkStatus| status.unavailable.is_none() && status.lineage.epoch == epoch;
+        let links = (self.iterate_links().chain(&self.leader_route.relay))
+            .filter(|link| link.id != kept_id && link.status.as_deref().is_some_and(is_serving));
+        for id in Vec::from_iter(links.map(|link| link.id)) {
             self.close_link(now, id, outputs);
         }
     }
