@@ -97,7 +97,12 @@ pub(crate) fn convert_error_body(body: ErrorBody) -> CallError {
 pub(crate) fn is_transient(error: &CallError) -> bool {
     matches!(
         error.system_code(),
-        Some(SystemCode::Overloaded | SystemCode::Unavailable | SystemCode::OutcomeUnknown)
+        Some(
+            SystemCode::Overloaded
+                | SystemCode::Unavailable
+                | SystemCode::UnknownEpoch
+                | SystemCode::OutcomeUnknown
+        )
     )
 }
 

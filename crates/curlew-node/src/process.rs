@@ -302,8 +302,9 @@ fn start_storage_machines(
     Ok(())
 }
 
+/// Calls `run` with each index below `count`, on all cores.
 /// Its threads have the lowest priority, so that loading or hashing the state delays no commit.
-fn run_parallel(count: usize, run: &(dyn Fn(usize) + Sync)) {
+pub fn run_parallel(count: usize, run: &(dyn Fn(usize) + Sync)) {
     let next_index = AtomicUsize::new(0);
     let take_index = || Some(next_index.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < count);
     std::thread::scope(|scope| {

@@ -58,6 +58,9 @@ pub enum ClientFrame {
         /// From a `move`: a gateway with more connections refuses this one.
         #[serde(skip_serializing_if = "Option::is_none")]
         max_connections: Option<u64>,
+        /// The newest epoch that the client has seen. A gateway whose epoch has not retired it refuses the connection.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        epoch: Option<Epoch>,
     },
     /// Replaces the token with one for the same subject, and checks each room's access again.
     Authenticate {

@@ -347,7 +347,7 @@ impl LinkResponse {
 pub struct Authorization {
     /// The end of the version that was read.
     pub cursor: Cursor,
-    /// The branches before that of `cursor`, by which the gateway checks the cursor of a resume.
+    /// The branch of the request's cursor, if it has ended. The gateway checks the cursor of a resume by it.
     pub ended_branches: EndedBranches,
     /// The rooms that the caller may not join.
     pub refused: Vec<(RoomAddress, CallError)>,
@@ -467,6 +467,9 @@ pub struct MemberStatus {
     pub peer_address: String,
     /// Whether it votes.
     pub voter: bool,
+    /// Whether a forced recovery left it out, and it has not rejoined.
+    #[serde(default)]
+    pub lost: bool,
     /// Its role when it last reported, or `None` if the reporting node has not heard from it lately.
     pub role: Option<Role>,
     /// The last record that it reported as applied.

@@ -55,6 +55,14 @@ pub struct Applier {
     is_paused: bool,
 }
 
+/// Applies the first entry of an epoch, with which `applied` ends.
+pub(crate) fn start_epoch(state: &mut State, applied: &AppliedState, config: StateConfig) {
+    state.set_epoch(applied.get_epoch(), config);
+    if let block_count @ 1.. = applied.membership.count_lossy_recoveries() {
+        state.advance_serial_keys(block_count.try_into().unwrap_or(u16::MAX));
+    }
+}
+
 impl Applier {
     pub(crate) fn new(
         mut state: State,
@@ -102,8 +110,8 @@ impl Applier {
         }
         match &entry.payload {
             EntryPayload::Empty => false,
-            EntryPayload::Epoch(epoch) => {
-                self.state.set_epoch(*epoch, self.state_config);
+            EntryPayload::Epoch(_) => {
+                start_epoch(&mut self.state, &self.applied, self.state_config);
                 true
             }
             EntryPayload::Data(bytes) => {

@@ -16,6 +16,37 @@ const TARGET_PAGE_BYTES: usize = 1 << 20;
 /// How often open exports check the pin cap. It bounds the pause that one can cause in the applier.
 const PIN_CAP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Describes the tables `table_names` of `version`, or all its tables if that is empty.
+pub fn summarize_tables(version: &Version, table_names: &[String]) -> Result<Vec<TableSummary>, CallError> {
+    let summarize_table = |schema: &TableSchema| {
+        let mut encoded_schema = Vec::new();
+        encode_link_message(schema, &mut encoded_schema);
+        let row_count = version.get_rows(schema.id).len() as u64;
+        TableSummary {
+            row_count,
+            highest_serial: version.get_highest_serial(schema.id),
+            schema: Binary(encoded_schema.into()),
+        }
+    };
+    if table_names.is_empty() {
+        return Ok(version.catalog().tables().map(summarize_table).collect());
+    }
+    table_names.iter().map(|name| find_table(version.catalog(), name).map(summarize_table)).collect()
+}
+
+/// Returns the page of rows of `table` that starts at `start_key`.
+pub fn read_row_page(version: &Version, table: TableId, start_key: &[u8]) -> RowPage {
+    let tree = version.get_rows(table);
+    let mut cursor = tree.range(KeyRange::starting_at(start_key), Direction::Ascending);
+    let mut rows = Vec::new();
+    while let Some((_, row)) = cursor.get_entry().filter(|_| rows.len() < TARGET_PAGE_BYTES) {
+        encode_link_message(&serde_bytes::Bytes::new(row), &mut rows);
+        cursor.advance();
+    }
+    let next_key = cursor.get_entry().map(|(key, _)| Binary(key.to_vec().into()));
+    RowPage { rows: Binary(rows.into()), next_key }
+}
+
 struct Export {
     version: Version,
     /// The last request at which the node's pinned versions were within their memory limit.
@@ -36,22 +67,7 @@ impl Exports {
         version: Version,
         table_names: &[String],
     ) -> Result<TableSnapshot, CallError> {
-        let summarize_table = |schema: &TableSchema| {
-            let mut encoded_schema = Vec::new();
-            encode_link_message(schema, &mut encoded_schema);
-            let row_count = version.get_rows(schema.id).len() as u64;
-            TableSummary {
-                row_count,
-                highest_serial: version.get_highest_serial(schema.id),
-                schema: Binary(encoded_schema.into()),
-            }
-        };
-        let tables = if table_names.is_empty() {
-            version.catalog().tables().map(summarize_table).collect()
-        } else {
-            let schemas = table_names.iter().map(|name| find_table(version.catalog(), name));
-            schemas.map(|schema| schema.map(summarize_table)).collect::<Result<_, _>>()?
-        };
+        let tables = summarize_tables(&version, table_names)?;
         let seq = version.seq();
         self.0.insert(now, id, Export { version, within_limit_at: now })?;
         Ok(TableSnapshot { id, seq, tables })
@@ -79,15 +95,7 @@ impl Exports {
                 table.0
             )));
         }
-        let tree = export.version.get_rows(table);
-        let mut cursor = tree.range(KeyRange::starting_at(start_key), Direction::Ascending);
-        let mut rows = Vec::new();
-        while let Some((_, row)) = cursor.get_entry().filter(|_| rows.len() < TARGET_PAGE_BYTES) {
-            encode_link_message(&serde_bytes::Bytes::new(row), &mut rows);
-            cursor.advance();
-        }
-        let next_key = cursor.get_entry().map(|(key, _)| Binary(key.to_vec().into()));
-        Ok(RowPage { rows: Binary(rows.into()), next_key })
+        Ok(read_row_page(&export.version, table, start_key))
     }
 
     pub fn close(&mut self, id: BulkSessionId) {

@@ -16,6 +16,9 @@ use crate::{Now, Outbox, Output, ReplyAddress, RouterInput, SharedInterpreter, S
 /// A page of the log ends with the line that takes it past this size. A line can be a hundred times its record.
 const TARGET_LOG_PAGE_BYTES: usize = 4 << 20;
 
+/// A page is formatted from batches through the one that takes them past this size.
+const TARGET_PAGE_BATCH_BYTES: usize = 512 << 10;
+
 /// An input of the [`Inspector`].
 pub enum InspectorInput {
     /// Hashes a version for the router.
@@ -62,6 +65,21 @@ impl Inspector {
     pub fn new(run_parallel: RunParallel, interpreter: SharedInterpreter) -> Self {
         Self { run_parallel, interpreter, exports: Exports::new(), blamed_work: BlamedWork::default() }
     }
+}
+
+pub(crate) fn get_first_seq(batch: &[u8]) -> Seq {
+    Batch::decode(batch).expect("a committed batch can be decoded").records[0].seq
+}
+
+/// Takes as many of `batches` as one page of the log covers.
+pub(crate) fn collect_page_batches(batches: impl Iterator<Item = Bytes>) -> Vec<Bytes> {
+    let mut page_bytes = 0;
+    let take_batch = |bytes: Bytes| {
+        let is_full = page_bytes >= TARGET_PAGE_BATCH_BYTES;
+        page_bytes += bytes.len();
+        (!is_full).then_some(bytes)
+    };
+    batches.map_while(take_batch).collect()
 }
 
 pub(crate) fn format_log_page(

@@ -38,6 +38,7 @@ mod query_worker;
 mod room_access;
 mod route;
 mod router;
+mod stored_data;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -53,6 +54,7 @@ pub use executor::{
     BLAME_RETENTION, Executor, ExecutorInput, LogGate, Permit, SlowResult, SpeculationConfig,
     SpeculationCounts, SpeculationJob, SpeculationWorker, WorkId,
 };
+pub use export::{read_row_page, summarize_tables};
 pub use inspector::{Inspector, InspectorInput};
 pub use link_receiver::LinkReceiver;
 pub use log_writer::{LogMaintainer, LogMaintainerInput, LogWriter, LogWriterInput};
@@ -64,6 +66,7 @@ pub use query_queue::QueryQueue;
 pub use query_worker::QueryWorker;
 pub use room_access::{AccessJob, AccessResults};
 pub use router::{Router, RouterInput};
+pub use stored_data::{StoredData, StoredDataError};
 pub use subscriptions::{
     MIN_WATCH_WORKER_COUNT, Subscriptions, SubscriptionsInput, WatchCounts, WatchQueue, WatchWorker,
 };

@@ -8,7 +8,7 @@ use curlew_queue::Share;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
 use curlew_types::{
-    Arguments, Auth, CallError, CallResult, EndedBranches, Epoch, ProcedureKind, RoomAddress,
+    Arguments, Auth, Branch, CallError, CallResult, EndedBranches, Epoch, ProcedureKind, RoomAddress,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,15 +29,16 @@ use crate::{
 pub(crate) enum QueryWork {
     /// A link's `Call`.
     Call(ReplyAddress),
-    /// A link's `Authorize`.
-    Authorize(ReplyAddress),
+    /// A link's `Authorize`, with the branch of its cursor.
+    Authorize(ReplyAddress, Option<Branch>),
     /// A link's `Access` check, whose results go back to the router.
     Access(AccessJob),
 }
 
 impl QueryWork {
     pub(crate) fn get_address(&self) -> ReplyAddress {
-        let (Self::Call(address) | Self::Authorize(address) | Self::Access(AccessJob { address, .. })) = self;
+        let (Self::Call(address) | Self::Authorize(address, _) | Self::Access(AccessJob { address, .. })) =
+            self;
         *address
     }
 
@@ -48,7 +49,7 @@ impl QueryWork {
     pub(crate) fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self {
             Self::Call(address) => outbox.refuse(address, error),
-            Self::Authorize(address) => outbox.refuse_authorization(address, error),
+            Self::Authorize(address, _) => outbox.refuse_authorization(address, error),
             Self::Access(job) => job.refuse(&error, outbox),
         }
     }
@@ -114,7 +115,7 @@ impl QueryWorker {
     ) -> Option<LinkResponse> {
         let mut interpreter = self.interpreter.borrow_mut();
         let address = match &request.work {
-            QueryWork::Call(address) | QueryWork::Authorize(address) => *address,
+            QueryWork::Call(address) | QueryWork::Authorize(address, _) => *address,
             QueryWork::Access(job) => {
                 let results = interpreter.run_with_shared_limit(|interpreter| {
                     let mut evaluator = request.create_evaluator(interpreter, &mut self.random, blamed_work);
@@ -203,9 +204,12 @@ impl QueryRequest {
         {
             return Err(error.clone());
         }
-        let is_join = matches!(self.work, QueryWork::Authorize(_));
-        let ended_branches =
-            if is_join { self.version.read_ended_branches() } else { EndedBranches::default() };
+        let ended_branches = match self.work {
+            QueryWork::Authorize(_, Some(branch)) if Some(branch) != self.version.cursor().branch => {
+                self.version.read_ended_branches().select_branch(branch)
+            }
+            _ => EndedBranches::default(),
+        };
         Ok(Authorization {
             cursor: self.version.cursor(),
             ended_branches,

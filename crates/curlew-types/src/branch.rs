@@ -45,9 +45,16 @@ impl EndedBranches {
         self.0.push((branch, last_seq));
     }
 
+    /// Keeps only `branch`, which is all that [`Self::excludes_cursor`] needs for a cursor of it.
+    #[must_use]
+    pub fn select_branch(mut self, branch: Branch) -> Self {
+        self.0.retain(|(ended, _)| *ended == branch);
+        self
+    }
+
     /// Returns the first of them that reaches record `seq`.
     pub fn find_branch(&self, seq: Seq) -> Option<Branch> {
-        self.0.iter().find(|(_, last_seq)| seq <= *last_seq).map(|(branch, _)| *branch)
+        self.0.get(self.0.partition_point(|(_, last_seq)| *last_seq < seq)).map(|(branch, _)| *branch)
     }
 
     /// Returns whether `cursor` was issued on records that the history lacks, if that is now in `current`. It takes

@@ -5,6 +5,7 @@ mod allocator;
 mod backup_directory;
 mod commands;
 mod connection;
+mod data_directory;
 mod embedded_sources;
 mod local;
 mod local_interpreter;

@@ -32,12 +32,16 @@ pub async fn open_snapshot(
     let TableSnapshot { id, seq, tables } =
         session.send(AdminRequest::Table(TableRequest::Open { tables, local })).await?;
     session.pin_endpoint();
+    Ok(Snapshot { id, seq, tables: decode_tables(tables)? })
+}
+
+pub fn decode_tables(tables: Vec<TableSummary>) -> anyhow::Result<Vec<SnapshotTable>> {
     let decode_table = |TableSummary { row_count, highest_serial, schema }| {
         let schema = decode_link_message(&schema.0)
             .context("cannot read the table's schema; use the same release of curlew as the cluster")?;
         anyhow::Ok(SnapshotTable { schema, row_count, highest_serial })
     };
-    Ok(Snapshot { id, seq, tables: tables.into_iter().map(decode_table).collect::<Result<_, _>>()? })
+    tables.into_iter().map(decode_table).collect()
 }
 
 /// Returns the name of a table's file without its extension. A table's name may hold `/`, so it is escaped.

@@ -193,6 +193,7 @@ impl Protocol {
             token: Some(token.to_owned()),
             features: None,
             max_connections: None,
+            epoch: None,
         };
         [self.encode_frame(&hello), self.encode_frame(&join)].concat()
     }

@@ -254,7 +254,7 @@ impl ClientCore {
     fn should_switch_node(&self, error: &CallError, earlier_failure_count: u32) -> bool {
         self.endpoint_count > 1
             && earlier_failure_count + 1 >= MAX_REFUSALS_PER_NODE
-            && error.system_code() == Some(SystemCode::Unavailable)
+            && matches!(error.system_code(), Some(SystemCode::Unavailable | SystemCode::UnknownEpoch))
     }
 
     fn handle_refused_resume(&mut self, now: Duration, error: CallError, failure_count: u32) {

@@ -266,7 +266,11 @@ impl ClientCore {
     /// Reports that the WebSocket of [`Command::Connect`] is open.
     pub fn handle_connected(&mut self) {
         if let Phase::Connecting { .. } = self.phase {
-            self.commands.push_back(Command::Send(create_hello(self.token.take_for_hello(), None)));
+            self.commands.push_back(Command::Send(create_hello(
+                self.token.take_for_hello(),
+                None,
+                self.epoch,
+            )));
         }
     }
 
@@ -626,9 +630,10 @@ impl ClientCore {
     }
 }
 
-fn create_hello(token: Option<String>, max_connections: Option<u64>) -> ClientFrame {
+fn create_hello(token: Option<String>, max_connections: Option<u64>, epoch: Epoch) -> ClientFrame {
+    let epoch = (epoch != Epoch::default()).then_some(epoch);
     let features = Features { progress: true, record_ends: true, moves: true, ..Features::default() };
-    ClientFrame::Hello { version: PROTOCOL_VERSION, token, features: Some(features), max_connections }
+    ClientFrame::Hello { version: PROTOCOL_VERSION, token, features: Some(features), max_connections, epoch }
 }
 
 /// Refuses what would make the node close the connection, and so fail every other request.

@@ -40,8 +40,11 @@ impl ClientCore {
                 MoveCause::Advice { max_connections } => max_connections,
                 MoveCause::UrgentAdvice | MoveCause::Silence => None,
             };
-            self.commands
-                .push_back(Command::SendStandby(create_hello(self.token.get_value(), max_connections)));
+            self.commands.push_back(Command::SendStandby(create_hello(
+                self.token.get_value(),
+                max_connections,
+                self.epoch,
+            )));
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_protocol::Encoding;
 use curlew_protocol::frame::{ErrorBody, Features, ServerFrame};
 use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
-use curlew_types::{CallError, Cursor, RoomAddress, SystemCode};
+use curlew_types::{CallError, Cursor, Epoch, RoomAddress, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::batch::BATCH_BYTES;
@@ -41,6 +41,8 @@ pub(super) struct Connection {
     pub format: Format,
     pub features: Features,
     pub phase: Phase,
+    /// The `epoch` of its `hello`.
+    pub previous_epoch: Option<Epoch>,
     pub identity: Identity,
     /// A WebSocket's remote address, by which the rate of an anonymous caller is limited.
     pub address: IpAddr,
@@ -170,6 +172,7 @@ impl Core {
             format,
             features: Features::default(),
             phase: Phase::AwaitingHello,
+            previous_epoch: None,
             identity,
             address: Ipv4Addr::UNSPECIFIED.into(),
             listener: Listener::new(),
@@ -237,6 +240,15 @@ impl Core {
         let Some(frontier) = self.frontier.filter(|_| connection.phase == Phase::AwaitingStream) else {
             return;
         };
+        if let Some(epoch) = connection.previous_epoch.filter(|epoch| *epoch != frontier.epoch) {
+            let lineage = self.upstream.get_lineage().filter(|lineage| lineage.epoch == frontier.epoch);
+            match lineage.map(|lineage| lineage.check_epoch(epoch)) {
+                Some(Ok(())) => {}
+                Some(Err(error)) => return self.close_with_error(id, error, CloseCode::Policy),
+                // The stream is about to move to another epoch.
+                None => return self.disconnect(id, DisconnectReason::EpochChanged),
+            }
+        }
         connection.phase = Phase::Open;
         if connection.format != Format::EventStream {
             let welcome = ServerFrame::Welcome {
@@ -271,6 +283,13 @@ impl Core {
         if ping_id.is_some() {
             self.upstream.probe_stream(self.now);
         }
+        if let Some(heartbeat) = self.create_heartbeat(id, ping_id) {
+            self.send_frame(id, &heartbeat);
+        }
+    }
+
+    /// Returns the heartbeat that the caller must queue for connection `id`, if that is open.
+    pub(super) fn create_heartbeat(&mut self, id: ConnectionId, ping_id: Option<u64>) -> Option<ServerFrame> {
         let connection = &self.connections[id];
         // The limit and the lag cost time in proportion to the rooms, and a client may ping without reading.
         // A blocked socket's heartbeats therefore reuse those of the queued one.
@@ -285,11 +304,7 @@ impl Core {
         let heartbeat_at = self.get_next_heartbeat_time();
         let connection = &mut self.connections[id];
         connection.heartbeat_at = heartbeat_at;
-        let Some(limit) =
-            limit.filter(|_| connection.phase == Phase::Open && !connection.needs_response_head)
-        else {
-            return;
-        };
+        let limit = limit.filter(|_| connection.phase == Phase::Open && !connection.needs_response_head)?;
         let listener = &mut connection.listener;
         listener.skip_to(limit.position);
         // Clients compare cursors by `seq`, so a heartbeat has none inside a record.
@@ -312,7 +327,7 @@ impl Core {
         let seq = cursor.map(|cursor| cursor.position.seq);
         connection.queued_heartbeat_is_behind = Some(behind);
         let branch = limit.branch.filter(|branch| branch.is_random());
-        self.send_frame(id, &ServerFrame::Heartbeat { seq, cursor, branch, time_ms, behind, ping_id });
+        Some(ServerFrame::Heartbeat { seq, cursor, branch, time_ms, behind, ping_id })
     }
 
     /// Moves the timer of connection `id` forward to its earliest deadline. A timer whose deadline has

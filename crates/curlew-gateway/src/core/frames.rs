@@ -181,7 +181,8 @@ impl Core {
         }
         let to_arguments = |payload| Arguments { payload, dialect: encoding.dialect() };
         match frame {
-            ClientFrame::Hello { version, token, features, max_connections } => {
+            ClientFrame::Hello { version, token, features, max_connections, epoch } => {
+                self.connections[id].previous_epoch = epoch;
                 self.connections[id].features = features.unwrap_or_default();
                 self.handle_hello(id, version, token, max_connections)?;
             }

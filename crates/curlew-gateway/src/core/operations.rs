@@ -643,6 +643,7 @@ impl Core {
         let reason = match error.system_code() {
             _ if error.http_status() == 401 => return self.close_with_error(id, error, CloseCode::Policy),
             Some(SystemCode::Overloaded) => DisconnectReason::Overloaded,
+            Some(SystemCode::UnknownEpoch) => DisconnectReason::UnknownEpoch,
             _ if self.connections[id].is_draining(self.now) => DisconnectReason::ShuttingDown,
             _ => self.call_refusal.unwrap_or(DisconnectReason::Unreachable),
         };

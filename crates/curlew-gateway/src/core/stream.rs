@@ -90,8 +90,12 @@ impl Core {
         }
         (frontier.branch, self.branch_position) = (version.branch, version.position);
         for id in self.connections.keys().collect::<Vec<_>>() {
-            if self.connections[id].format != Format::EventStream {
-                self.send_heartbeat(id);
+            let format = self.connections[id].format;
+            if format != Format::EventStream
+                && let Some(heartbeat) = self.create_heartbeat(id, None)
+            {
+                // It precedes the connection's next frame, and the replies that an election delayed pass the idle ones.
+                self.append_output(id, Priority::Backlog, |bytes| format.encode_frame(&heartbeat, bytes));
             }
         }
     }

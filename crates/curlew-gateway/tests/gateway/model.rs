@@ -203,6 +203,7 @@ impl Cluster {
             name: format!("n{index}").into(),
             peer_address: index.to_string(),
             voter: true,
+            lost: false,
             role: Some(self.get_role(index)),
             applied_seq: Some(self.get_applied_seq(index)),
             ready: self.nodes[index].unavailable.is_none(),

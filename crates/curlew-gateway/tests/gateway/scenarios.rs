@@ -414,7 +414,13 @@ fn protocol_and_token_errors_close_the_connection() {
     let other_token = mint_token("bob", &[], START_UNIX_TIME_MS, Duration::from_secs(60));
     let cases = [
         (
-            ClientFrame::Hello { version: 2, token: None, features: None, max_connections: None },
+            ClientFrame::Hello {
+                version: 2,
+                token: None,
+                features: None,
+                max_connections: None,
+                epoch: None,
+            },
             "closed malformed_request",
         ),
         (ClientFrame::Authenticate { token: other_token }, "closed invalid_token"),

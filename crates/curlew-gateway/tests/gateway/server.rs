@@ -223,7 +223,13 @@ fn hello_that_arrives_with_the_handshake_chooses_messagepack() {
     let mut hello = Vec::new();
     Encoding::MessagePack
         .encode(
-            &ClientFrame::Hello { version: 2, token: None, features: None, max_connections: None },
+            &ClientFrame::Hello {
+                version: 2,
+                token: None,
+                features: None,
+                max_connections: None,
+                epoch: None,
+            },
             &mut hello,
         )
         .unwrap();

@@ -234,7 +234,13 @@ impl Simulation {
         let features = Some(client.features);
         self.send(
             index,
-            ClientFrame::Hello { version: PROTOCOL_VERSION, token, features, max_connections: None },
+            ClientFrame::Hello {
+                version: PROTOCOL_VERSION,
+                token,
+                features,
+                max_connections: None,
+                epoch: None,
+            },
         );
         if let Some(cursor) = cursor.filter(|_| !rooms.is_empty()) {
             let id = self.register_join(index, &rooms);

@@ -206,7 +206,6 @@ impl Checkpointer {
                 "no restore is in progress: the node has restarted, or the request reached another",
             )
         };
-        let should_pause_tasks = matches!(request, RestoreRequest::FinishWithPausedTasks(_));
         match request {
             RestoreRequest::Begin { manifest } => {
                 let begun = Restore::begin(&self.store, manifest.0, self.run_parallel);
@@ -222,10 +221,12 @@ impl Checkpointer {
                     |restore: &mut Restore| restore.write_chunk(&self.store, (range_index, offset), &data.0);
                 outbox.acknowledge_admin(address, restore.and_then(write_chunk));
             }
-            RestoreRequest::Finish(expected) | RestoreRequest::FinishWithPausedTasks(expected) => {
+            RestoreRequest::Finish { summary: expected, pause_tasks, serial_block_count } => {
                 let restore = self.restore.as_ref().ok_or_else(create_missing_error);
                 let backup = (restore.and_then(|restore| restore.verify(&expected, self.run_parallel)))
-                    .and_then(|backup| backup.prepare_first_state(&self.store, 1, should_pause_tasks));
+                    .and_then(|backup| {
+                        backup.prepare_first_state(&self.store, serial_block_count, pause_tasks)
+                    });
                 match backup {
                     Ok(backup) => outbox.push(Output::Driver(DriverInput::BackupVerified(address, backup))),
                     Err(error) => outbox.refuse_admin(address, error),

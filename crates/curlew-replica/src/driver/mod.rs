@@ -112,8 +112,13 @@ pub enum AdminOperation {
     RemoveMember(NodeName),
     /// Lets the sealed member with this name rejoin.
     ReadmitMember(NodeName),
-    /// Starts a new epoch from the members that answer.
-    Recover,
+    /// Starts a new epoch.
+    Recover {
+        /// The members that take no part.
+        lost: Vec<NodeName>,
+        /// The member whose epoch continues.
+        from: Option<NodeName>,
+    },
 }
 
 /// The state machine that owns consensus.
@@ -223,7 +228,7 @@ impl Driver {
             }
             AdminOperation::RemoveMember(name) => self.consensus.remove_member(now, id, name),
             AdminOperation::ReadmitMember(name) => self.consensus.readmit_member(now, id, name),
-            AdminOperation::Recover => self.consensus.recover(now, id, Vec::new(), None),
+            AdminOperation::Recover { lost, from } => self.consensus.recover(now, id, lost, from),
         }
     }
 
@@ -288,6 +293,7 @@ impl Driver {
                 .map_or(member.address, String::as_str)
                 .to_owned(),
             voter: member.is_voter,
+            lost: member.is_lost,
             role: None,
             applied_seq: None,
             ready: false,

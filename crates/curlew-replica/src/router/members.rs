@@ -135,6 +135,7 @@ mod tests {
             name: format!("n{number}").as_str().into(),
             peer_address: String::new(),
             voter: true,
+            lost: false,
             role: None,
             applied_seq: None,
             ready: false,

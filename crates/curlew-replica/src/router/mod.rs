@@ -155,6 +155,7 @@ impl Router {
             name: name.clone(),
             peer_address: address.clone(),
             voter: false,
+            lost: false,
             role: None,
             applied_seq: None,
             ready: false,

@@ -301,7 +301,7 @@ impl Router {
             RequestKind::Access(access) if access.epoch != self.version.epoch() => Route::Refuse(
                 CallError::system(SystemCode::Unavailable, "the epoch changed during the request"),
             ),
-            RequestKind::Access(access) if matches!(access.work, QueryWork::Authorize(_)) => {
+            RequestKind::Access(access) if matches!(access.work, QueryWork::Authorize(..)) => {
                 choose_join_route(&self.version, &access.auth, &[], None, None, passed_barrier)
             }
             RequestKind::ReadLog { .. }
@@ -347,10 +347,11 @@ impl Router {
         let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
         let request = match kind {
             RequestKind::Call(call) => QueryRequest::from_call(address, call, version, time_ms),
-            RequestKind::Authorize { auth, rooms, query, .. } => {
+            RequestKind::Authorize { auth, rooms, query, after } => {
                 // The gateway sends `joined` only once its frontier has reached the version.
                 self.streams.send_frontier(address.link, outbox);
-                let (work, share) = (QueryWork::Authorize(address), Share::Joins);
+                let (work, share) =
+                    (QueryWork::Authorize(address, after.and_then(|after| after.branch)), Share::Joins);
                 QueryRequest {
                     work,
                     share,

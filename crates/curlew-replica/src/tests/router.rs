@@ -37,6 +37,7 @@ pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
         name: name.clone(),
         peer_address: String::new(),
         voter: true,
+        lost: false,
         role: None,
         applied_seq: None,
         ready: false,

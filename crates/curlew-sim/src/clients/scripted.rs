@@ -36,6 +36,7 @@ impl World {
             token: Some(token),
             features: None,
             max_connections: None,
+            epoch: None,
         };
         self.send_scripted_frame(index, hello);
         index

@@ -9,18 +9,23 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail, ensure};
 use curlew_protocol::admin::{AdminRequest, Binary, BulkSessionId, RowPage, TableRequest};
 use curlew_protocol::codec::take_link_message;
-use curlew_types::TableSchema;
+use curlew_replica::{read_row_page, summarize_tables};
+use curlew_state::Version;
 use curlew_types::inline::Inline;
 use curlew_types::json::escape_line_separators;
+use curlew_types::{TableId, TableSchema};
 use futures_util::{TryStreamExt, stream};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::admin_session::AdminSession;
 use crate::connection::ConnectionOptions;
+use crate::data_directory::load_data_directory;
 use crate::output::{print_notice, write_result};
 use crate::progress::create_row_bar;
 use crate::stop_signals::StopSignals;
-use crate::table_snapshot::{Snapshot, SnapshotTable, close_snapshot, format_file_stem, open_snapshot};
+use crate::table_snapshot::{
+    Snapshot, SnapshotTable, close_snapshot, decode_tables, format_file_stem, open_snapshot,
+};
 
 const PARALLEL_PAGE_COUNT: usize = 8;
 const TEMPORARY_FILE_PREFIX: &str = ".curlew-export-";
@@ -36,8 +41,37 @@ pub struct Options {
     /// Read the addressed node's copy as it is, even without a majority
     #[arg(long)]
     local: bool,
+    /// Read a stopped node's data directory, or DIR/PREFIX of the files that a node has kept, instead of a cluster
+    #[arg(long, value_name = "DIR", conflicts_with = "local")]
+    data_dir: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+/// Where the rows are read.
+enum RowSource {
+    /// An open snapshot on a node.
+    Node(AdminSession, BulkSessionId),
+    Directory(Version),
+}
+
+impl RowSource {
+    async fn read_page(&self, table: TableId, start_key: Binary) -> anyhow::Result<RowPage> {
+        Ok(match self {
+            Self::Node(session, id) => {
+                session
+                    .send(AdminRequest::Table(TableRequest::ReadRows { id: *id, table, start_key }))
+                    .await?
+            }
+            Self::Directory(version) => read_row_page(version, table, &start_key.0),
+        })
+    }
+
+    async fn close(&self) {
+        if let Self::Node(session, id) = self {
+            close_snapshot(session, *id).await;
+        }
+    }
 }
 
 pub async fn run(mut options: Options) -> anyhow::Result<()> {
@@ -47,49 +81,60 @@ pub async fn run(mut options: Options) -> anyhow::Result<()> {
         options.output_directory.is_some() || options.tables.len() == 1,
         "name one table, or pass --output-directory to export several or all tables"
     );
-    let mut session = AdminSession::new(options.connection.resolve()?)?;
-    let snapshot = open_snapshot(&mut session, options.tables, options.local).await?;
+    let (source, seq, tables) = match &options.data_dir {
+        Some(path) => {
+            let version = load_data_directory(path)?.version;
+            let (seq, tables) = (version.seq(), decode_tables(summarize_tables(&version, &options.tables)?)?);
+            (RowSource::Directory(version), seq, tables)
+        }
+        None => {
+            let mut session = AdminSession::new(options.connection.resolve()?)?;
+            let Snapshot { id, seq, tables } =
+                open_snapshot(&mut session, options.tables, options.local).await?;
+            (RowSource::Node(session, id), seq, tables)
+        }
+    };
     match &options.output_directory {
         Some(directory) => {
             let mut signals = StopSignals::register()?;
             let result = tokio::select! {
-                result = write_directory(&session, &snapshot, directory) => result,
+                result = write_directory(&source, &tables, directory) => result,
                 signal = signals.wait_for_signal() => Err(anyhow!("it received {signal}")),
             };
             tokio::select! {
-                () = close_snapshot(&session, snapshot.id) => {}
+                () = source.close() => {}
                 _ = signals.wait_for_signal() => {}
             }
             result.with_context(|| format!("nothing was exported to {}", directory.display()))?;
         }
         None => {
-            let result = write_table(&session, snapshot.id, &snapshot.tables[0], write_result).await;
-            close_snapshot(&session, snapshot.id).await;
+            let result = write_table(&source, &tables[0], write_result).await;
+            source.close().await;
             result?;
         }
     }
-    let row_count: u64 = snapshot.tables.iter().map(|table| table.row_count).sum();
-    print_notice(format_args!("exported {row_count} rows at seq {}", snapshot.seq));
+    let row_count: u64 = tables.iter().map(|table| table.row_count).sum();
+    print_notice(format_args!("exported {row_count} rows at seq {seq}"));
     Ok(())
 }
 
 /// The files get their names only when all are complete, so that a failed export leaves nothing to import.
 async fn write_directory(
-    session: &AdminSession,
-    snapshot: &Snapshot,
+    source: &RowSource,
+    tables: &[SnapshotTable],
     directory: &Path,
 ) -> anyhow::Result<()> {
     let locked_directory = prepare_directory(directory)?;
     let mut temporary_paths = Vec::new();
-    for table in &snapshot.tables {
+    for table in tables {
         let mut file = NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)?;
-        write_table(session, snapshot.id, table, |text| Ok(file.write_all(text)?)).await?;
+        write_table(source, table, |text| Ok(file.write_all(text)?)).await?;
         file.as_file().sync_all()?;
         temporary_paths.push(file.into_temp_path());
     }
     // Until the last step has succeeded, dropping these paths removes the named files.
     let mut named_paths = Vec::new();
-    for (temporary_path, table) in temporary_paths.into_iter().zip(&snapshot.tables) {
+    for (temporary_path, table) in temporary_paths.into_iter().zip(tables) {
         let path = std::path::absolute(directory.join(format_file_stem(&table.schema.name) + ".jsonl"))?;
         temporary_path.persist_noclobber(&path)?;
         named_paths.push(TempPath::try_from_path(path)?);
@@ -118,16 +163,14 @@ fn prepare_directory(directory: &Path) -> anyhow::Result<File> {
 }
 
 async fn write_table(
-    session: &AdminSession,
-    id: BulkSessionId,
+    source: &RowSource,
     table: &SnapshotTable,
     mut write_text: impl FnMut(&[u8]) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let schema = Arc::new(table.schema.clone());
     let pages = stream::try_unfold(Some(Binary::default()), |start_key| async {
         let Some(start_key) = start_key else { return anyhow::Ok(None) };
-        let request = TableRequest::ReadRows { id, table: schema.id, start_key };
-        let page: RowPage = session.send(AdminRequest::Table(request)).await?;
+        let page = source.read_page(schema.id, start_key).await?;
         Ok(Some((page.rows, page.next_key)))
     });
     let texts = pages.map_ok(|rows| {

@@ -1,12 +1,14 @@
 //! `curlew log`: prints retained committed records.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use curlew_client::HttpError;
-use curlew_protocol::admin::LogReader;
+use curlew_protocol::admin::{AdminRequest, LogReader};
 use curlew_types::{Cursor, Seq};
 
 use crate::connection::{ConnectionOptions, MINTED_TOKEN_TTL};
+use crate::data_directory::load_data_directory;
 use crate::output::write_result;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -22,17 +24,29 @@ pub struct Options {
     /// Keep printing records as they commit
     #[arg(long)]
     follow: bool,
+    /// Read a stopped node's data directory, or DIR/PREFIX of the files that a node has kept, instead of a cluster
+    #[arg(long, value_name = "DIR", conflicts_with = "follow")]
+    data_dir: Option<PathBuf>,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
 
 pub async fn run(options: Options) -> anyhow::Result<()> {
-    let connection = options.connection.resolve()?;
-    let (mut client, mut client_created_at) = (connection.create_http_client()?, Instant::now());
     let mut reader = match options.after {
         Some(cursor) => LogReader::resume_after(cursor, options.follow),
         None => LogReader::new(options.from.map(Seq), options.follow),
     };
+    if let Some(path) = &options.data_dir {
+        let data = load_data_directory(path)?;
+        while let (Some(_), AdminRequest::ReadLog { from, .. }) =
+            (reader.get_delay(), reader.create_request())
+        {
+            write_result(reader.accept_page(data.read_log_page(from)?)?.as_bytes())?;
+        }
+        return Ok(());
+    }
+    let connection = options.connection.resolve()?;
+    let (mut client, mut client_created_at) = (connection.create_http_client()?, Instant::now());
     let mut reconnect_deadline = None;
     while let Some(delay) = reader.get_delay() {
         tokio::time::sleep(delay).await;

@@ -43,7 +43,7 @@ pub fn format_members(members: &[MemberStatus]) -> String {
     rows.extend(members.iter().map(|member| {
         [
             member.name.to_string(),
-            member.role.map_or("unreachable".into(), format_role),
+            member.role.map_or(if member.lost { "lost" } else { "unreachable" }.into(), format_role),
             format_flag(member.voter),
             format_flag(member.ready),
             member.applied_seq.map_or("-".into(), |seq| seq.to_string()),

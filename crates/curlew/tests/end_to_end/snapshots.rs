@@ -1,8 +1,5 @@
 //! Cursors across restarts of all nodes, and across a rollback of all disks that leaves no trace.
 
-use std::fs;
-use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
 use std::time::Duration;
 
 use curlew_launcher::LocalCluster;
@@ -12,36 +9,6 @@ use crate::commands::create_admin_command;
 use crate::support::*;
 
 const ROOM_QUERY: &str = "room=zone:1";
-
-/// Each file of the stopped nodes: its path, a hard link that keeps its identity, and its contents.
-struct Snapshot(Vec<(PathBuf, PathBuf, Vec<u8>)>);
-
-fn list_data_files(cluster: &LocalCluster) -> Vec<PathBuf> {
-    let directories =
-        (0..cluster.nodes().len()).map(|index| fs::read_dir(cluster.data_directory(index)).unwrap());
-    directories.flatten().map(|entry| entry.unwrap().path()).collect()
-}
-
-impl Snapshot {
-    fn capture(cluster: &LocalCluster) -> Self {
-        let capture_file = |(index, path): (usize, PathBuf)| {
-            let link = cluster.directory().join(format!("snapshot-{index}"));
-            fs::hard_link(&path, &link).unwrap();
-            let contents = fs::read(&path).unwrap();
-            (path, link, contents)
-        };
-        Self(list_data_files(cluster).into_iter().enumerate().map(capture_file).collect())
-    }
-
-    /// Restores the contents and the inodes, as a block device does.
-    fn restore(&self, cluster: &LocalCluster) {
-        list_data_files(cluster).into_iter().for_each(|path| fs::remove_file(path).unwrap());
-        for (path, link, contents) in &self.0 {
-            fs::write(link, contents).unwrap();
-            fs::hard_link(link, path).unwrap();
-        }
-    }
-}
 
 fn stop_nodes(cluster: &mut LocalCluster) {
     cluster.nodes_mut().iter_mut().for_each(|node| _ = node.terminate(Duration::from_secs(60)).unwrap());
@@ -166,11 +133,9 @@ fn a_gateway_does_not_continue_its_stream_in_records_that_replaced_its_own() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a released WebSocket client resumes from a lost event without a gap notice"
-)]
-fn a_lost_cursor_of_a_released_websocket_client_gets_a_gap_notice() {
+fn a_cursor_without_a_branch_resumes_and_cannot_expose_a_rollback() {
     let (mut cluster, admin) = start_cluster(1);
+    let kept_cursor = create_jobs(&admin, 1);
     stop_nodes(&mut cluster);
     let snapshot = Snapshot::capture(&cluster);
     start_nodes(&mut cluster);
@@ -180,16 +145,28 @@ fn a_lost_cursor_of_a_released_websocket_client_gets_a_gap_notice() {
     start_nodes(&mut cluster);
     create_jobs(&admin, 20);
 
-    // Such a client joins the epoch, the sequence number and the index.
-    let item_cursor = format!("{}-0", lost_cursor.rsplit_once('-').unwrap().0);
-    let request =
-        create_http_client().get(format!("{}/v1/events?{ROOM_QUERY}&after={item_cursor}", cluster.urls()[0]));
-    let response =
-        request.bearer_auth(cluster.mint_admin_token().unwrap()).send().unwrap().error_for_status().unwrap();
-    let first_event =
-        BufReader::new(response).lines().map(Result::unwrap).find(|line| line.starts_with("event:")).unwrap();
-    assert!(
-        first_event == "event: gap",
-        "known issue: a released WebSocket client resumes from a lost event without a gap notice"
-    );
+    for (cursor, next_job_id) in [(kept_cursor, 2), (lost_cursor, 3)] {
+        // A WebSocket client of a382b02 joins the epoch, the sequence number and the index.
+        let item_cursor = format!("{}-0", cursor.rsplit_once('-').unwrap().0);
+        let mut resumed = admin.open_events(ROOM_QUERY, &[("Last-Event-ID", &item_cursor)]).unwrap();
+        assert_eq!(resumed.read_data()["jobId"], next_job_id);
+    }
+}
+
+#[test]
+fn cursors_of_100_terms_resume_without_a_gap_notice() {
+    let (mut cluster, admin) = start_cluster(1);
+    let cursors = Vec::from_iter((0..=100).map(|_| {
+        cluster.nodes_mut()[0].kill().unwrap();
+        start_nodes(&mut cluster);
+        create_jobs(&admin, 1)
+    }));
+    let branches =
+        std::collections::BTreeSet::from_iter(cursors.iter().map(|cursor| cursor.rsplit('-').next()));
+    assert_eq!(branches.len(), cursors.len(), "each term has its own branch");
+    for (next_job_id, cursor) in (2..).zip(&cursors[..100]) {
+        let mut resumed = admin.open_events(ROOM_QUERY, &[("Last-Event-ID", cursor)]).unwrap();
+        assert_eq!(resumed.read_data()["jobId"], next_job_id);
+    }
+    read_log_after(&cluster, &cursors[0]).unwrap();
 }

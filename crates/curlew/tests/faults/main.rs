@@ -15,5 +15,6 @@ mod partitions;
 mod pauses;
 mod procedures;
 mod recovery;
+mod rival_epochs;
 mod support;
 mod tasks;

@@ -3,6 +3,9 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use curlew_protocol::link::Role;
+use curlew_types::GapReason;
+
 use crate::support::*;
 
 #[test]
@@ -82,8 +85,7 @@ fn a_lost_majority_needs_recover_and_old_cursors_get_a_gap_notice() {
         for &index in survivors {
             Listener::join(&cluster.connect_to(&[index])).await.expect_events_through(surviving_count).await;
         }
-        // A clean stop has synced all that the node has applied.
-        survivors.iter().try_for_each(|&index| cluster.nodes_mut()[index].terminate(TIMEOUT).map(drop))?;
+        cluster.stop_nodes(survivors)?;
 
         // This listener's cursor points into records that will be lost, and it resumes only at the end.
         let mut listener = Listener::join(&cluster.connect_to(&lost[..1])).await;
@@ -95,7 +97,7 @@ fn a_lost_majority_needs_recover_and_old_cursors_get_a_gap_notice() {
         cluster.check_stays_unavailable(&list_other_nodes(&lost[..1])).await?;
 
         assert!(cluster.run_admin_command(["recover"]).is_err());
-        cluster.run_admin_command(["recover", "--accept-data-loss"])?;
+        cluster.run_admin_command(["recover", "--accept-data-loss", "--lost", "n3"])?;
         cluster.wait_until_ready()?;
         // The new epoch's sequence numbers pass the listener's.
         cluster.count = surviving_count;
@@ -125,30 +127,66 @@ fn writes_that_a_recovery_lacks_stay_readable_in_the_files_of_a_node_that_has_re
         cluster.nodes_mut()[holder].terminate(TIMEOUT)?;
         cluster.kill_nodes(&list_other_nodes(&[founder, holder]))?;
 
-        assert_eq!(recover_alone(cluster, founder).await?, recovered_count);
-        cluster.start_nodes(&[holder])?;
-        cluster.wait_for_status(holder, "to rejoin", |status| status.ready)?;
-        assert_eq!(call_query(&cluster.connect_to(&[holder]), "getCount", json!({})).await, recovered_count);
+        assert_eq!(cluster.read_stored_count(&cluster.data_directory(holder))?, cluster.count);
 
-        cluster.kill_nodes(&[founder, holder])?;
-        let (directory, old_files) = (cluster.data_directory(holder), tempfile::tempdir()?);
-        for path in list_files(&directory, "node-superseded-")? {
-            fs::copy(&path, old_files.path().join(path.extension().expect("a dot ends the prefix")))?;
-        }
-        fs::remove_dir_all(&directory)?;
-        copy_directory(old_files.path(), &directory)?;
-        assert_eq!(recover_alone(cluster, holder).await?, cluster.count);
-        let absent_indexes = list_other_nodes(&[holder]);
+        cluster.start_nodes(&[founder])?;
+        cluster.recover_nodes(&[founder], &["--lost", "n2,n3,n4,n5"])?;
+        cluster.start_nodes(&[holder])?;
+        let (_, kept_path) = cluster.readmit_node(holder)?;
+        assert_eq!(call_query(&cluster.connect_to(&[holder]), "getCount", json!({})).await, recovered_count);
+        assert_eq!(cluster.read_stored_count(&kept_path)?, cluster.count);
+
+        // The kept files share no bytes with the log that the node writes from now on.
+        let kept_count = std::mem::replace(&mut cluster.count, recovered_count);
+        cluster.client = cluster.connect_to(&[holder]);
+        cluster.write_past_retention(&[holder]).await;
+        assert_eq!(cluster.read_stored_count(&kept_path)?, kept_count);
+        let absent_indexes = list_other_nodes(&[founder, holder]);
         absent_indexes.iter().try_for_each(|&index| cluster.wipe_node(index))?;
         cluster.start_nodes(&absent_indexes)
     });
 }
 
-/// Starts the node `index` while no other runs, recovers it, and returns its counter.
-async fn recover_alone(cluster: &mut Cluster<'_>, index: usize) -> Result<serde_json::Value> {
-    cluster.start_nodes(&[index])?;
-    cluster.wait_for_status(index, "to explain why it waits", |status| status.detail.is_some())?;
-    cluster.run_admin_command(["recover", "--accept-data-loss"])?;
-    cluster.wait_for_status(index, "to be ready", |status| status.ready)?;
-    Ok(call_query(&cluster.connect_to(&[index]), "getCount", json!({})).await)
+#[test]
+fn a_listener_of_records_that_a_restored_uncommitted_tail_replaces_gets_a_gap_notice() {
+    Setup { has_slow_elections: true, has_default_retention: true, ..Setup::with_proxies() }.run_idle(
+        async |cluster| {
+            let indexes = cluster.list_leader_first()?;
+            let (leader, followers) = (indexes[0], &indexes[1..]);
+            cluster.client = cluster.connect_to(&[leader]);
+            cluster.commit_increment().await;
+            let mut listener = Listener::join(&cluster.connect_to(&followers[3..])).await;
+
+            // The leader appends records that reach no other node, and the others cannot start a term.
+            ALL_NODES.into_iter().for_each(|index| cluster.network().isolate_nodes(&[index]));
+            let pending_calls = [(); 5]
+                .map(|()| tokio::spawn(cluster.client.mutate("increment", encode_arguments(&json!({})))));
+            cluster.wait_for_status(leader, "to step down", |status| status.role != Role::Leader)?;
+            cluster.kill_nodes(&[leader])?;
+            followers.iter().try_for_each(|&index| cluster.nodes_mut()[index].pause())?;
+            let snapshot = Snapshot::capture(cluster);
+            followers.iter().try_for_each(|&index| cluster.nodes_mut()[index].resume())?;
+            let restored_count = cluster.count + 5;
+            assert_eq!(cluster.read_stored_count(&cluster.data_directory(leader))?, restored_count);
+
+            cluster.network().unblock_among(followers);
+            cluster.client = cluster.connect_to(followers);
+            cluster.commit_increment().await;
+            listener.expect_events_through(cluster.count).await;
+
+            // Among three nodes only the longest log wins, so the restored records commit.
+            cluster.kill_nodes(followers)?;
+            snapshot.restore(cluster);
+            cluster.network().heal_partitions();
+            cluster.start_nodes(&indexes[..3])?;
+            for call in pending_calls {
+                call.await?.result?;
+            }
+            cluster.count = restored_count;
+            cluster.commit_increment().await;
+            cluster.start_nodes(&indexes[3..])?;
+            listener.expect_gap(GapReason::UnknownCursor).await;
+            Ok(())
+        },
+    );
 }

@@ -19,7 +19,7 @@ use curlew_protocol::link::{
     LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId, UnavailableReason,
 };
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Cursor, Epoch, NodeName, Position, Seq};
+use curlew_types::{Cursor, Epoch, Lineage, NodeName, Position, Seq};
 use rand_chacha::ChaCha8Rng;
 
 use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
@@ -118,6 +118,11 @@ impl Upstream {
 
     pub fn get_leader_id(&self) -> Option<LinkId> {
         self.leader_route.get_leader_id()
+    }
+
+    /// Returns the newest epoch that the shard has followed.
+    pub fn get_lineage(&self) -> Option<&Lineage> {
+        self.followed_epoch.get_lineage()
     }
 
     pub fn is_embedded(&self) -> bool {

@@ -1,5 +1,6 @@
 //! A cluster with the fixture application, and helpers to drive it as a user does.
 
+mod disk_snapshot;
 mod http;
 mod process;
 
@@ -7,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
+pub use disk_snapshot::Snapshot;
 pub use http::{Caller, create_http_client};
 pub use process::{BackgroundCommand, run_failing, run_successful};
 use tempfile::TempDir;

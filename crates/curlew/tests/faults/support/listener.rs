@@ -39,7 +39,14 @@ impl Listener {
 
     /// Reads the gap notice of a new epoch, which must precede every further event.
     pub async fn expect_epoch_gap(&mut self) {
+        self.expect_gap(GapReason::EpochChanged).await;
+    }
+
+    pub async fn expect_gap(&mut self, expected_reason: GapReason) {
         let item = self.read_item().await;
-        assert!(matches!(item, SubscriptionItem::Gap { reason: GapReason::EpochChanged, .. }), "{item:?}");
+        assert!(
+            matches!(item, SubscriptionItem::Gap { reason, .. } if reason == expected_reason),
+            "{item:?}"
+        );
     }
 }

@@ -1,9 +1,12 @@
 //! Starts a cluster with the probe application, and runs a scenario on it, with or without the checked load.
 
 mod cluster;
+#[path = "../../end_to_end/support/disk_snapshot.rs"]
+mod disk_snapshot;
 mod files;
 mod listener;
 mod network;
+mod recovery;
 
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -12,6 +15,7 @@ pub use anyhow::Result;
 pub use cluster::{Cluster, call_mutation, call_query, decode_payload, encode_arguments};
 use curlew_bench::{LoadShape, Summary, Timeline, Workload, run_on_cluster};
 use curlew_launcher::{ClusterConfig, LocalCluster};
+pub use disk_snapshot::Snapshot;
 pub use files::{copy_directory, list_files};
 pub use listener::Listener;
 pub use network::Network;

@@ -77,6 +77,12 @@ impl Network {
         self.block_both_ways(indexes, &list_other_nodes(indexes));
     }
 
+    /// Lets the nodes at `indexes` reach each other as peers.
+    pub fn unblock_among(&self, indexes: &[usize]) {
+        let is_among = |flow: &Flow| matches!(flow, Flow::Peer { from, to } if indexes.contains(from) && indexes.contains(to));
+        self.blocked_flows.send_modify(|blocked| blocked.retain(|flow| !is_among(flow)));
+    }
+
     pub fn heal_partitions(&self) {
         self.blocked_flows.send_modify(BTreeSet::clear);
     }

@@ -1,0 +1,110 @@
+//! Reads a data directory without a cluster, for `curlew export --data-dir` and `curlew log --data-dir`.
+//!
+//! It applies every entry of the log. A node records its commit index late, so any later entry may have been acknowledged.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_consensus::{AppliedState, EntryPayload, StoredLog};
+use curlew_protocol::admin::LogPage;
+use curlew_state::{Batch, BatchError, State, StateConfig, Version};
+use curlew_storage::{CheckpointStore, Disk, StorageError, Wal, WalConfig};
+use curlew_types::parallel::RunParallel;
+use curlew_types::{CallError, Seq};
+
+use crate::applier::start_epoch;
+use crate::checkpointer::{LoadCheckpointError, Replacement};
+use crate::executor::BlamedWork;
+use crate::inspector::{collect_page_batches, format_log_page, get_first_seq};
+
+/// Why a data directory cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum StoredDataError {
+    /// A file cannot be read.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The checkpoint cannot be loaded, and the log does not start at the first entry.
+    #[error(transparent)]
+    Checkpoint(#[from] LoadCheckpointError),
+    /// An entry of the log is of another release.
+    #[error("cannot decode an entry of the log: {0}")]
+    Batch(#[from] BatchError),
+    /// The directory has neither a log nor a checkpoint.
+    #[error("it holds no log and no checkpoint")]
+    Empty,
+    /// The log is unusable for this reason, and there is no checkpoint.
+    #[error("it has no checkpoint, and {0}")]
+    Log(String),
+}
+
+/// The state and the retained records of a data directory.
+pub struct StoredData {
+    /// The state after the last stored record.
+    pub version: Version,
+    /// The last record that the node had noted as committed.
+    pub committed_seq: Seq,
+    /// Why the log was not read, in which case `version` is the checkpoint's.
+    pub log_error: Option<String>,
+    /// The retained batches, compressed.
+    batches: Vec<Bytes>,
+}
+
+impl StoredData {
+    /// Loads the checkpoint on `disk`, and applies the log. Opening a log writes, so `disk` should discard writes.
+    pub fn load(disk: Arc<dyn Disk>, run_parallel: RunParallel) -> Result<Self, StoredDataError> {
+        let (_, log) = StoredLog::split(Wal::open(Arc::clone(&disk), WalConfig::default())?);
+        let (mut state, mut applied) = match load_checkpoint(disk, run_parallel) {
+            Err(_) if log.list_entries_after(&AppliedState::default()).is_some() => Default::default(),
+            loaded => loaded?,
+        };
+        state.set_epoch(applied.get_epoch(), StateConfig::default());
+        let mut committed_seq = state.publish().seq();
+        let Some((entries, commit_index)) = log.list_entries_after(&applied) else {
+            let has_checkpoint = applied != AppliedState::default();
+            let reason = match log {
+                StoredLog::Empty if !has_checkpoint => return Err(StoredDataError::Empty),
+                StoredLog::Damaged { reason, .. } | StoredLog::Unreadable { reason, .. } => {
+                    format!("its log cannot be read: {reason}")
+                }
+                _ => "its log does not continue its checkpoint".to_owned(),
+            };
+            if !has_checkpoint {
+                return Err(StoredDataError::Log(reason));
+            }
+            let version = state.publish();
+            return Ok(Self { version, committed_seq, log_error: Some(reason), batches: Vec::new() });
+        };
+        for entry in entries {
+            applied.advance(&entry);
+            match &entry.payload {
+                EntryPayload::Empty => {}
+                EntryPayload::Epoch(_) => start_epoch(&mut state, &applied, StateConfig::default()),
+                EntryPayload::Data(bytes) => {
+                    let records = state.apply_batch(&Batch::decompress(bytes)?)?.records;
+                    if let Some(record) = records.last().filter(|_| entry.index <= commit_index) {
+                        committed_seq = record.seq;
+                    }
+                }
+            }
+        }
+        Ok(Self { version: state.publish(), committed_seq, log_error: None, batches: log.list_proposals() })
+    }
+
+    /// Returns the page of records that starts at `from`, or at the oldest retained one.
+    pub fn read_log_page(&self, from: Option<Seq>) -> Result<LogPage, CallError> {
+        let decompress =
+            |bytes: &Bytes| Batch::decompress(bytes).expect("a stored batch can be decompressed");
+        let started_count =
+            self.batches.partition_point(|bytes| Some(get_first_seq(&decompress(bytes))) <= from);
+        let batches = self.batches[started_count.saturating_sub(1)..].iter().map(decompress);
+        format_log_page(from, &self.version, &collect_page_batches(batches), &BlamedWork::default())
+    }
+}
+
+fn load_checkpoint(
+    disk: Arc<dyn Disk>,
+    run_parallel: RunParallel,
+) -> Result<(State, AppliedState), LoadCheckpointError> {
+    let checkpoint = CheckpointStore::new(disk).read_manifest()?;
+    checkpoint.map_or(Replacement::Empty, |checkpoint| Replacement::Stored(checkpoint, run_parallel)).load()
+}

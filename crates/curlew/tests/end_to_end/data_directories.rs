@@ -1,0 +1,98 @@
+//! `curlew export --data-dir` and `curlew log --data-dir`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::backups::take_backup;
+use crate::support::*;
+
+fn create_command(arguments: &[&str], path: &Path) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments).arg("--data-dir").arg(path);
+    command
+}
+
+/// Returns the inode, the time of the last change and the contents of each file.
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, (u64, i64, Vec<u8>)> {
+    let read_file = |path: PathBuf| {
+        let (metadata, contents) = (path.metadata().unwrap(), fs::read(&path).unwrap());
+        (path, (metadata.ino(), metadata.ctime_nsec(), contents))
+    };
+    fs::read_dir(directory).unwrap().map(|entry| read_file(entry.unwrap().path())).collect()
+}
+
+#[test]
+fn a_killed_nodes_directory_reads_as_the_node_did_and_stays_unchanged() {
+    let (mut cluster, admin) = start_cluster(1);
+    let directory = cluster.data_directory(0);
+    let first = admin.send("createJob", json!({ "zone": 1 })).body;
+    // A backup leaves a checkpoint, so the later rows are only in the log.
+    take_backup(&cluster);
+    (0..20).for_each(|_| drop(admin.call("createJob", json!({ "zone": 2 }))));
+    let commands = [
+        &["export", "jobs"][..],
+        &["log"],
+        &["log", "--from", "7"],
+        &["log", "--after", first["cursor"].as_str().unwrap()],
+    ];
+    let expected_outputs = commands.map(|arguments| cluster.run_admin_command(arguments).unwrap());
+    assert_contains(run_failing(&mut create_command(&["log"], &directory)), "a node is running on it");
+
+    cluster.nodes_mut()[0].kill().unwrap();
+    let files = read_files(&directory);
+    for (arguments, expected) in commands.into_iter().zip(expected_outputs) {
+        assert_eq!(run_successful(&mut create_command(arguments, &directory)).trim_end(), expected);
+    }
+    assert_contains(run_failing(&mut create_command(&["export", "absent"], &directory)), "absent");
+    assert!(read_files(&directory) == files, "the directory has changed");
+
+    cluster.start_all().unwrap();
+    assert_eq!(admin.call("countJobs", "{}"), 21);
+}
+
+#[test]
+fn a_damaged_directory_gives_what_is_readable_and_says_what_is_not() {
+    let (mut cluster, admin) = start_cluster(1);
+    let directory = cluster.data_directory(0);
+    admin.call("createJob", json!({ "zone": 1 }));
+    take_backup(&cluster);
+    admin.call("createJob", json!({ "zone": 1 }));
+    cluster.nodes_mut()[0].kill().unwrap();
+    let export_jobs = || {
+        let output = create_command(&["export", "jobs"], &directory).output().unwrap();
+        let [rows, notices] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        (output.status.success(), rows.lines().count(), notices)
+    };
+
+    let manifest_path = directory.join("checkpoint-manifest");
+    let manifest = fs::read(&manifest_path).unwrap();
+    fs::write(&manifest_path, &manifest[..manifest.len() - 1]).unwrap();
+    let (is_successful, row_count, notices) = export_jobs();
+    assert_eq!((is_successful, row_count), (true, 2), "{notices}");
+
+    fs::remove_file(directory.join("wal-marker")).unwrap();
+    let (is_successful, row_count, notices) = export_jobs();
+    assert_eq!((is_successful, row_count), (false, 0), "{notices}");
+
+    fs::write(&manifest_path, manifest).unwrap();
+    let (is_successful, row_count, notices) = export_jobs();
+    assert_eq!((is_successful, row_count), (true, 1));
+    assert_contains(notices, "warning: only the checkpoint");
+}
+
+#[test]
+fn a_path_without_data_is_refused_and_not_created() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_contains(run_failing(&mut create_command(&["log"], directory.path())), "no log and no checkpoint");
+    let absent_path = directory.path().join("absent");
+    assert_contains(
+        run_failing(&mut create_command(&["export", "jobs"], &absent_path)),
+        "neither a directory",
+    );
+    assert!(read_files(directory.path()).is_empty());
+}

@@ -1,0 +1,44 @@
+//! Serial keys that lost records have assigned are not assigned again.
+
+use curlew_launcher::LocalCluster;
+use serde_json::json;
+
+use crate::backups::{create_bulk_command, start_uninitialized_cluster, take_backup};
+use crate::support::*;
+
+const BLOCK_KEY_COUNT: u64 = 1 << 32;
+
+fn create_job(cluster: &LocalCluster) -> u64 {
+    create_caller(cluster, "admin", "admin").call("createJob", json!({ "zone": 1 }))["id"].as_u64().unwrap()
+}
+
+#[test]
+fn each_restore_of_one_backup_can_have_its_own_block_of_keys() {
+    let (source, _) = start_cluster(1);
+    assert_eq!(create_job(&source), 1);
+    let (directory, _) = take_backup(&source);
+    for (flags, block_count) in [(&[][..], 1), (&["--serial-blocks", "2"], 2)] {
+        let cluster = start_uninitialized_cluster(1);
+        run_successful(create_bulk_command(&cluster, "restore", directory.path()).args(flags));
+        assert_eq!(create_job(&cluster), block_count * BLOCK_KEY_COUNT + 2);
+    }
+}
+
+#[test]
+fn a_recovery_with_lost_members_skips_a_block_of_keys_once_on_every_node() {
+    let (mut cluster, _) = start_cluster(3);
+    assert_eq!(create_job(&cluster), 1);
+    cluster.run_admin_command(["verify"]).unwrap();
+    cluster.nodes_mut()[0].terminate(TIMEOUT).unwrap();
+    (1..3).for_each(|index| cluster.wipe_node(index).unwrap());
+    cluster.nodes_mut()[0].start().unwrap();
+    cluster.wait_for_statuses("n1 to answer", |statuses| statuses[0].clone()).unwrap();
+    cluster.run_admin_command(["recover", "--accept-data-loss", "--lost", "n2,n3"]).unwrap();
+    cluster.start_all().unwrap();
+    assert_eq!(create_job(&cluster), BLOCK_KEY_COUNT + 2);
+
+    cluster.nodes_mut().iter_mut().for_each(|node| node.restart().unwrap());
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(create_job(&cluster), BLOCK_KEY_COUNT + 3);
+    cluster.run_admin_command(["verify"]).unwrap();
+}
