@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
+use base64::Engine;
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
 use curlew_types::limits::{ADDRESS_GROUP_COUNT, MAX_IDENTIFIER_BYTES, MAX_TOKEN_BYTES};
 use curlew_types::{Auth, CallError, ClusterSecret, Payload, SystemCode};
 use jsonwebtoken::errors::{Error, ErrorKind};
@@ -150,6 +152,53 @@ pub(crate) fn check_length(token: &str) -> Result<(), CallError> {
     Err(create_invalid_token_error(&format!("it is longer than {MAX_TOKEN_BYTES} bytes")))
 }
 
+/// Decodes base64url with or without padding.
+pub fn decode_base64url(text: &str) -> Option<Vec<u8>> {
+    const ENGINE: GeneralPurpose = GeneralPurpose::new(
+        &base64::alphabet::URL_SAFE,
+        GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+    );
+    ENGINE.decode(text).ok()
+}
+
+/// A token of any algorithm, before its signature is checked. `jsonwebtoken` reads only the algorithms that it implements.
+pub struct TokenParts<'a> {
+    /// The header's `alg`.
+    pub algorithm: String,
+    /// The header's `kid`.
+    pub key_id: Option<String>,
+    /// The encoded header and claims.
+    pub signed_text: &'a str,
+    /// The claims, as JSON.
+    pub claims: Vec<u8>,
+    /// The signature of `signed_text`.
+    pub signature: Vec<u8>,
+}
+
+impl<'a> TokenParts<'a> {
+    /// Returns `None` unless `token` has the compact form of RFC 7515, and needs no extension.
+    pub fn parse(token: &'a str) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct KnownHeader {
+            alg: String,
+            kid: Option<String>,
+            crit: Option<Vec<String>>,
+            b64: Option<bool>,
+        }
+        let (signed_text, signature) = token.rsplit_once('.')?;
+        let (header, claims) = signed_text.split_once('.')?;
+        let KnownHeader { alg, kid, crit, b64 } = serde_json::from_slice(&decode_base64url(header)?).ok()?;
+        let (claims, signature) = (decode_base64url(claims)?, decode_base64url(signature)?);
+        (b64 != Some(false) && crit.iter().flatten().all(|name| name == "b64")).then_some(Self {
+            algorithm: alg,
+            key_id: kid,
+            signed_text,
+            claims,
+            signature,
+        })
+    }
+}
+
 /// The key that signs and verifies a cluster's tokens.
 #[derive(Clone)]
 pub struct TokenKey {
@@ -168,7 +217,7 @@ impl TokenKey {
                 .iter()
                 .map(|key| (KeyFingerprint::compute(key), DecodingKey::from_secret(key)))
                 .collect(),
-            validation: create_validation(Algorithm::HS256),
+            validation: create_validation(),
         }
     }
 
@@ -215,10 +264,10 @@ impl TokenKey {
     }
 }
 
-/// Returns the settings with which the library checks only `algorithm` and the signature. Its time checks
+/// Returns the settings with which the library checks only the algorithm and the signature. Its time checks
 /// read the system clock and allow a minute of leeway.
-pub fn create_validation(algorithm: Algorithm) -> Validation {
-    let mut validation = Validation::new(algorithm);
+fn create_validation() -> Validation {
+    let mut validation = Validation::new(Algorithm::HS256);
     validation.required_spec_claims.clear();
     (validation.validate_exp, validation.validate_aud) = (false, false);
     validation
@@ -231,7 +280,6 @@ const MAX_EXPIRY_S: u64 = 253_402_300_799;
 
 #[cfg(test)]
 mod tests {
-    use base64::Engine;
     use base64::prelude::BASE64_URL_SAFE_NO_PAD;
     use serde_json::json;
 
@@ -333,6 +381,18 @@ mod tests {
         // A process whose clock is behind the cluster's accepts new tokens.
         verifier.record_cluster_time(NOW_MS + 600_000, NOW_MS);
         assert_eq!(get_delay("iat", json!(now_s + 600)), Ok(0));
+    }
+
+    #[test]
+    fn token_that_needs_an_extension_is_refused() {
+        for (header, expected) in [
+            (r#"{"alg":"ES512","x5c":1,"crit":["b64"],"b64":true}"#, true),
+            (r#"{"alg":"ES512","crit":["b64"],"b64":false}"#, false),
+            (r#"{"alg":"ES512","crit":["other"],"other":1}"#, false),
+        ] {
+            let token = format!("{}.e30.AA", BASE64_URL_SAFE_NO_PAD.encode(header));
+            assert_eq!(TokenParts::parse(&token).is_some(), expected, "{header}");
+        }
     }
 
     #[test]

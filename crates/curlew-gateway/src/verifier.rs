@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use curlew_types::{CallError, ClusterSecret, Payload, SystemCode};
-use jsonwebtoken::{Algorithm, DecodingKey};
+use jsonwebtoken::Algorithm;
 use parking_lot::RwLock;
 
 use crate::token::{
-    Identity, KeyFingerprint, TokenKey, check_expiry, check_length, convert_to_ms,
-    create_invalid_token_error, create_validation,
+    Identity, KeyFingerprint, TokenKey, TokenParts, check_expiry, check_length, convert_to_ms,
+    create_invalid_token_error,
 };
 
 /// The total length of the cached tokens. The cache is emptied when it is full.
@@ -219,7 +219,7 @@ impl TokenVerifier {
             return Some(check_expiry(identity.expires_ms, time_ms).map(|()| identity.clone()));
         }
         let is_outside =
-            || jsonwebtoken::decode_header(token).is_ok_and(|header| header.alg != Algorithm::HS256);
+            || !jsonwebtoken::decode_header(token).is_ok_and(|header| header.alg == Algorithm::HS256);
         let key = state.key.as_ref().filter(|_| self.authority.is_none() || !is_outside())?;
         let result = key.verify(token, time_ms);
         drop(state);
@@ -235,11 +235,8 @@ impl TokenVerifier {
         struct Expiry {
             exp: f64,
         }
-        let mut validation = create_validation(Algorithm::HS256);
-        validation.insecure_disable_signature_validation();
         // Only the time comes from the unverified claims. The verification at that time checks the signature.
-        let Expiry { exp } =
-            jsonwebtoken::decode(token, &DecodingKey::from_secret(&[]), &validation).ok()?.claims;
+        let Expiry { exp } = serde_json::from_slice(&TokenParts::parse(token)?.claims).ok()?;
         self.verify_at(token, convert_to_ms(exp).checked_sub(1)?, Duration::MAX).ok()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::error::Error;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Read;
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,68 +11,29 @@ use std::time::{Duration, Instant};
 
 use curlew_client::Endpoints;
 use curlew_gateway::TokenAuthority;
-use curlew_gateway::token::{Identity, KeyFingerprint, create_invalid_token_error, create_validation};
+use curlew_gateway::token::{Identity, KeyFingerprint, TokenParts, create_invalid_token_error};
 use curlew_types::{ADMIN_ROLE, CallError, SystemCode};
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, DecodingKey, Header};
 use parking_lot::{Mutex, RwLock};
 use reqwest::Url;
 use reqwest::blocking::Client;
+use reqwest::header::{ACCEPT, ACCEPT_ENCODING};
 use serde_json::Value;
 
 use crate::NodeError;
 use crate::machine_thread::spawn_thread;
 use crate::options::LoginOptions;
+use crate::public_keys::{PublicKey, is_algorithm_supported, parse_key_set};
 
-/// The least time between two fetches that tokens with unknown keys cause, and between retries.
+/// The least time between two fetches that tokens cause, and between retries.
 const REFETCH_INTERVAL: Duration = Duration::from_secs(5);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_KEY_SET_BYTES: u64 = 1 << 20;
-/// The keys that one token's signature is checked against, if it names none.
+/// The keys that one token's signature is checked against, of those that fit its `kid` and `alg`.
 const MAX_CANDIDATE_KEY_COUNT: usize = 4;
-/// The ids of removed keys that are remembered.
-const MAX_REMOVED_ID_COUNT: usize = 64;
+const MAX_REMOVED_KEY_COUNT: usize = 64;
+const MAX_UNVERIFIED_TOKEN_COUNT: usize = 1024;
 /// How far the service's clock may be ahead. Services set `nbf` to the time of issue.
 const NOT_BEFORE_LEEWAY_MS: u64 = 30_000;
-
-/// A published key for signatures.
-struct PublicKey {
-    /// The key as published, by which a change is detected.
-    source: Value,
-    algorithms: Vec<Algorithm>,
-    key: DecodingKey,
-    fingerprint: KeyFingerprint,
-}
-
-impl PublicKey {
-    /// Returns `None` for a symmetric key, a key for encryption, and one of an unknown type.
-    fn parse(source: &Value) -> Option<Self> {
-        use Algorithm::{ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
-        let get_field = |name: &str| source[name].as_str();
-        let create_curve_key = || DecodingKey::from_ec_components(get_field("x")?, get_field("y")?).ok();
-        let (mut algorithms, key) = match (get_field("kty")?, get_field("crv")) {
-            ("RSA", _) => (
-                vec![RS256, RS384, RS512, PS256, PS384, PS512],
-                DecodingKey::from_rsa_components(get_field("n")?, get_field("e")?).ok()?,
-            ),
-            ("EC", Some("P-256")) => (vec![ES256], create_curve_key()?),
-            ("EC", Some("P-384")) => (vec![ES384], create_curve_key()?),
-            ("OKP", Some("Ed25519")) => (vec![EdDSA], DecodingKey::from_ed_components(get_field("x")?).ok()?),
-            _ => return None,
-        };
-        algorithms.retain(|algorithm| get_field("alg").is_none_or(|name| name.parse() == Ok(*algorithm)));
-        get_field("use").is_none_or(|purpose| purpose == "sig").then(|| Self {
-            source: source.clone(),
-            algorithms,
-            key,
-            fingerprint: KeyFingerprint::compute(["n", "e", "x", "y"].map(get_field)),
-        })
-    }
-
-    fn has_id(&self, id: Option<&str>) -> bool {
-        id.is_none() || self.source["kid"].as_str() == id
-    }
-}
 
 pub(crate) struct KeySet {
     /// For the threads of fetches that outlast their callers.
@@ -87,11 +49,40 @@ pub(crate) struct KeySet {
     fetch_state: Mutex<FetchState>,
 }
 
+#[derive(Default)]
 struct FetchState {
-    /// The ids of the keys that the service has removed, oldest first.
-    removed_ids: VecDeque<String>,
-    /// When an unknown key may next cause a fetch.
-    refetch_at: Instant,
+    /// The keys that the service has removed, newest first.
+    removed_keys: VecDeque<PublicKey>,
+    /// The hashes of the latest tokens that no key verified, each with `success_count` at its first arrival.
+    unverified_tokens: VecDeque<(u64, u64)>,
+    token_hasher: RandomState,
+    /// The fetches that have succeeded.
+    success_count: u64,
+    /// When a token may next cause a fetch.
+    refetch_at: Option<Instant>,
+}
+
+impl FetchState {
+    /// Notes `token`, which no current key verifies. Returns whether a fetch has succeeded since it first arrived.
+    fn record_unverified_token(&mut self, token: &TokenParts<'_>) -> bool {
+        let hash = self.token_hasher.hash_one((token.signed_text, &token.signature));
+        if let Some((_, success_count)) = self.unverified_tokens.iter().find(|(other, _)| *other == hash) {
+            return *success_count < self.success_count;
+        }
+        self.unverified_tokens.push_front((hash, self.success_count));
+        self.unverified_tokens.truncate(MAX_UNVERIFIED_TOKEN_COUNT);
+        false
+    }
+}
+
+fn find_signing_key<'a>(
+    keys: impl IntoIterator<Item = &'a PublicKey>,
+    token: &TokenParts<'_>,
+) -> Option<KeyFingerprint> {
+    let checks = keys.into_iter().filter_map(|key| Some((key, key.check_signature(token)?)));
+    checks
+        .take(MAX_CANDIDATE_KEY_COUNT)
+        .find_map(|(key, is_valid)| is_valid.then(|| key.compute_fingerprint()))
 }
 
 impl KeySet {
@@ -111,7 +102,7 @@ impl KeySet {
             audiences: audiences.to_vec(),
             keys: RwLock::default(),
             generation: AtomicU64::new(0),
-            fetch_state: Mutex::new(FetchState { removed_ids: VecDeque::new(), refetch_at: Instant::now() }),
+            fetch_state: Mutex::default(),
         }))
     }
 
@@ -137,16 +128,17 @@ impl KeySet {
 
     fn fetch_keys(&self) -> Result<Arc<[PublicKey]>, Box<dyn Error>> {
         // The timeout of a request, unlike that of a client, covers the whole body.
-        let response = self.client.get(self.url.clone()).timeout(self.fetch_timeout).send();
+        let response = (self.client.get(self.url.clone()).timeout(self.fetch_timeout))
+            .header(ACCEPT, "application/json, application/jwk-set+json, */*;q=0.1")
+            .header(ACCEPT_ENCODING, "identity")
+            .send();
         let response = response.map_err(reqwest::Error::without_url)?;
         if !response.status().is_success() {
             return Err(format!("the response has status {}", response.status()).into());
         }
         let mut body = Vec::new();
         response.take(MAX_KEY_SET_BYTES).read_to_end(&mut body)?;
-        let document: Value = serde_json::from_slice(&body)?;
-        let keys = document["keys"].as_array().ok_or("the response has no array `keys`")?;
-        Ok(keys.iter().filter_map(PublicKey::parse).collect())
+        Ok(parse_key_set(&body)?.into())
     }
 
     /// Returns whether the fetch succeeded. Otherwise the previous keys stay.
@@ -156,39 +148,40 @@ impl KeySet {
         match result {
             Ok(keys) => {
                 let previous_keys = std::mem::replace(&mut *self.keys.write(), Arc::clone(&keys));
-                let is_removed = |previous: &&PublicKey| keys.iter().all(|key| key.source != previous.source);
-                for removed_key in previous_keys.iter().filter(is_removed) {
+                for removed_key in previous_keys.iter().filter(|key| !keys.contains(key)) {
                     self.generation.fetch_add(1, Ordering::Release);
-                    state.removed_ids.extend(removed_key.source["kid"].as_str().map(str::to_owned));
+                    state.removed_keys.push_front(removed_key.clone());
                 }
-                state.removed_ids.drain(..state.removed_ids.len().saturating_sub(MAX_REMOVED_ID_COUNT));
+                state.removed_keys.truncate(MAX_REMOVED_KEY_COUNT);
+                state.success_count += 1;
             }
             Err(error) => tracing::warn!(?error, "cannot fetch --jwks-url; keeping the previous keys"),
         }
         has_succeeded
     }
 
-    /// Fetches the keys for a token whose key `id` is unknown. Only keys that were fetched after a token arrived
+    /// Fetches the keys for `token`, which no current key verifies. Only keys that were fetched after a token arrived
     /// prove that it is invalid, so the error is retryable if the fetch fails, has to wait or outlasts `timeout`.
-    fn refetch_keys(&self, id: Option<&str>, timeout: Duration) -> Result<(), CallError> {
+    fn refetch_keys(&self, token: &TokenParts<'_>, timeout: Duration) -> Result<(), CallError> {
         let create_error = || {
             CallError::system(SystemCode::Unavailable, "the login service's keys are not available; retry")
         };
         // Waiting for another thread's fetch would let unknown keys occupy every verifying thread.
         let mut state = self.fetch_state.try_lock().ok_or_else(create_error)?;
-        if Instant::now() < state.refetch_at {
-            let is_removed = state.removed_ids.iter().any(|removed_id| Some(&**removed_id) == id);
-            return if is_removed { Ok(()) } else { Err(create_error()) };
+        let has_later_fetch = state.record_unverified_token(token);
+        if Some(Instant::now()) < state.refetch_at {
+            let is_decided = has_later_fetch || find_signing_key(&state.removed_keys, token).is_some();
+            return if is_decided { Ok(()) } else { Err(create_error()) };
         }
         // No other caller starts a thread before this one has the lock.
-        state.refetch_at = Instant::now() + REFETCH_INTERVAL;
+        state.refetch_at = Some(Instant::now() + REFETCH_INTERVAL);
         drop(state);
         let (key_set, (sender, receiver)) =
             (self.weak_self.upgrade().ok_or_else(create_error)?, mpsc::channel());
         let run_fetch = move || {
             let mut state = key_set.fetch_state.lock();
             let has_succeeded = key_set.update_keys(&mut state);
-            state.refetch_at = Instant::now() + REFETCH_INTERVAL;
+            state.refetch_at = Some(Instant::now() + REFETCH_INTERVAL);
             drop(state);
             // The send fails only if the caller's timeout has passed.
             _ = sender.send(has_succeeded);
@@ -198,26 +191,6 @@ impl KeySet {
             .spawn(run_fetch)
             .map_err(|_| create_error())?;
         (receiver.recv_timeout(timeout) == Ok(true)).then_some(()).ok_or_else(create_error)
-    }
-
-    /// Returns the claims of `token` and its key, or `None` if none of the current keys has signed it.
-    fn decode_claims(
-        &self,
-        token: &str,
-        header: &Header,
-    ) -> Result<Option<(Value, KeyFingerprint)>, CallError> {
-        let (keys, validation) = (self.keys.read().clone(), create_validation(header.alg));
-        let candidates = keys
-            .iter()
-            .filter(|key| key.has_id(header.kid.as_deref()) && key.algorithms.contains(&header.alg));
-        for candidate in candidates.take(MAX_CANDIDATE_KEY_COUNT) {
-            match jsonwebtoken::decode::<Value>(token, &candidate.key, &validation) {
-                Ok(data) => return Ok(Some((data.claims, candidate.fingerprint))),
-                Err(error) if *error.kind() == ErrorKind::InvalidSignature => {}
-                Err(_) => return Err(create_format_error()),
-            }
-        }
-        Ok(None)
     }
 
     /// Checks the claims that only outside tokens need, and removes what they may not claim.
@@ -253,26 +226,33 @@ impl TokenAuthority for KeySet {
         now_ms: u64,
         timeout: Duration,
     ) -> Result<Identity, CallError> {
-        let header = jsonwebtoken::decode_header(token).map_err(|_| create_format_error())?;
-        let id = header.kid.as_deref();
-        // A token without an id may be from a new key too.
-        let is_key_known = id.is_some() && self.keys.read().iter().any(|key| key.has_id(id));
-        let mut claims = self.decode_claims(token, &header)?;
-        if claims.is_none() && !is_key_known {
-            self.refetch_keys(id, timeout)?;
-            claims = self.decode_claims(token, &header)?;
+        let token = TokenParts::parse(token).ok_or_else(create_format_error)?;
+        if !is_algorithm_supported(&token.algorithm) {
+            return Err(create_invalid_token_error("its algorithm is not supported"));
         }
-        let (mut claims, fingerprint) = claims.ok_or_else(|| {
+        let find_key = || {
+            let keys = Arc::clone(&self.keys.read());
+            find_signing_key(&*keys, &token)
+        };
+        let mut fingerprint = find_key();
+        // A service may replace a key and keep its `kid`.
+        if fingerprint.is_none() {
+            self.refetch_keys(&token, timeout)?;
+            fingerprint = find_key();
+        }
+        let fingerprint = fingerprint.ok_or_else(|| {
             create_invalid_token_error(
                 "no key of the login service has signed it with its `kid` and algorithm",
             )
         })?;
+        let mut claims =
+            Value::Object(serde_json::from_slice(&token.claims).map_err(|_| create_format_error())?);
         self.restrict_claims(&mut claims, now_ms)?;
         Ok(Identity { key_fingerprint: Some(fingerprint), ..Identity::from_claims(&claims, now_ms)? })
     }
 
     fn has_key(&self, fingerprint: KeyFingerprint) -> bool {
-        self.keys.read().iter().any(|key| key.fingerprint == fingerprint)
+        self.keys.read().iter().any(|key| key.compute_fingerprint() == fingerprint)
     }
 
     fn get_generation(&self) -> u64 {
@@ -295,6 +275,8 @@ fn create_client(url: &Url) -> Result<Client, Box<dyn Error>> {
     // A redirect could lead to plain text.
     let builder =
         Client::builder().use_preconfigured_tls(tls_config).redirect(reqwest::redirect::Policy::none());
+    // Some firewalls refuse a request without a user agent.
+    let builder = builder.user_agent(concat!("curlew/", env!("CARGO_PKG_VERSION")));
     Ok(if is_loopback { builder.no_proxy() } else { builder }.build()?)
 }
 

@@ -19,6 +19,7 @@ mod metrics;
 mod options;
 mod peer_loop;
 mod process;
+pub mod public_keys;
 mod remote_sink;
 mod secret_file;
 mod shared_machine;

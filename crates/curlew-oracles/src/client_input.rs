@@ -2,7 +2,8 @@
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use curlew_gateway::token::TokenKey;
+use curlew_gateway::token::{TokenKey, TokenParts};
+use curlew_node::public_keys::parse_key_set;
 use curlew_types::ClusterSecret;
 use ring::hmac;
 use serde_json::Value;
@@ -10,6 +11,7 @@ use serde_json::Value;
 use crate::{bound_allocation, convert_texts};
 
 const NOW_S: u64 = 1_700_000_000;
+const SIGNED_TOKENS: &str = include_str!("../../curlew-node/tests/public_keys.jsonl");
 
 pub(crate) fn create_websocket_seeds() -> Vec<Vec<u8>> {
     let encode_frame = |first_byte: u8, payload: &[u8]| {
@@ -65,4 +67,25 @@ pub(crate) fn create_claims_seeds() -> Vec<Vec<u8>> {
     convert_texts(&[
         r#"{"sub":"ann","roles":["admin"],"exp":1700000001,"nbf":1700000000,"team":{"rate":1.5}}"#,
     ])
+}
+
+/// Each is a token, a line break and the key set that verifies it.
+pub(crate) fn create_key_set_seeds() -> Vec<Vec<u8>> {
+    let create_seed = |line| {
+        let (_, key, token): (String, Value, String) = serde_json::from_str(line).unwrap();
+        format!("{token}\n{}", serde_json::json!({ "keys": [key] })).into_bytes()
+    };
+    SIGNED_TOKENS.lines().map(create_seed).collect()
+}
+
+/// Checks that no change to a seed makes another text pass for signed.
+pub(crate) fn check_key_set(input: &[u8]) -> bool {
+    let input = String::from_utf8_lossy(input);
+    let (token, document) = input.split_once('\n').unwrap_or_default();
+    let (Some(token), Ok(keys)) = (TokenParts::parse(token), parse_key_set(document.as_bytes())) else {
+        return false;
+    };
+    let is_accepted = keys.iter().any(|key| key.check_signature(&token) == Some(true));
+    assert!(!is_accepted || SIGNED_TOKENS.contains(&format!("\"{}.", token.signed_text)));
+    is_accepted
 }

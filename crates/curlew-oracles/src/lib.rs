@@ -44,6 +44,7 @@ macro_rules! list_oracles {
             websocket: curlew_gateway::oracles::check_websocket, client_input::create_websocket_seeds;
             query_string: client_input::check_query_string, client_input::create_query_string_seeds;
             token: client_input::check_token, client_input::create_claims_seeds;
+            key_set: client_input::check_key_set, client_input::create_key_set_seeds;
             consensus_log: replication::check_consensus_log, replication::create_consensus_log_seeds;
             batch: replication::check_batch, replication::create_batch_seeds;
             state: replication::check_state, replication::create_state_seeds;

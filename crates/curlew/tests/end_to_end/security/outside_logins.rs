@@ -199,6 +199,26 @@ fn an_unknown_key_causes_a_fetch_at_a_bounded_rate_and_other_clients_do_not_wait
 }
 
 #[test]
+fn a_key_that_replaces_another_under_the_same_id_is_fetched_and_its_tokens_are_never_invalid() {
+    let keys = [Algorithm::EdDSA, Algorithm::EdDSA, Algorithm::ES256]
+        .map(|algorithm| SigningKey::generate(algorithm, "key"));
+    let (server, cluster) = KeyServer::start(&[&keys[0]], "--jwks-refresh-s=3600");
+    let (url, started_at) = (&cluster.urls()[0], Instant::now());
+    // The last rotation falls between two fetches.
+    for key in &keys {
+        server.publish_keys(&[key]);
+        assert_eq!(get_status(url, &key.sign(json!({}))), 200);
+    }
+    assert_eq!(get_first_status(url, &keys[1].sign(json!({"sub": "bob"}))), 401);
+    for _ in 0..50 {
+        let status = get_first_status(url, &SigningKey::generate(Algorithm::ES256, "key").sign(json!({})));
+        assert!([401, 503].contains(&status), "{status}");
+    }
+    let fetch_count = server.request_count.load(Ordering::Relaxed);
+    assert!(fetch_count as u64 <= 2 + started_at.elapsed().as_secs() / 5, "{fetch_count} fetches");
+}
+
+#[test]
 fn a_token_that_may_become_valid_gets_a_retryable_refusal_on_every_transport() {
     let [old_key, new_key, unknown_key] =
         ["old", "new", "unknown"].map(|id| SigningKey::generate(Algorithm::EdDSA, id));
