@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_protocol::access::{AccessResponse, AccessVerdict, GrantId};
 use curlew_protocol::link::LinkResponse;
-use curlew_queue::is_within_share;
 use curlew_state::{ReadIndex, ReadSet, RecentWrites, TreeSet, Version};
 use curlew_types::Seq;
 use curlew_types::limits::ACCESS_TIME_VALIDITY_MS;
@@ -16,9 +15,8 @@ use crate::{AccessResults, LinkId, Outbox, ReplyAddress};
 
 /// The memory of a grant besides its reads.
 const GRANT_OVERHEAD_BYTES: usize = 192;
-/// A grant is kept only if the budget has room for about a third of this many of its size. So large grants leave room
-/// for small ones.
-const GRANT_SIZE_FACTOR: usize = 1024;
+/// A grant with more reads depends on the whole of each tree that it read.
+const MAX_EXACT_READ_BYTES: usize = 16 << 10;
 
 type GrantKey = (LinkId, GrantId);
 
@@ -89,18 +87,20 @@ impl Grants {
     ) {
         let AccessResults { address: ReplyAddress { link, id, .. }, cursor, time_ms, results } = results;
         let (checked_seq, expires_ms) = (cursor.position.seq, time_ms + ACCESS_TIME_VALIDITY_MS);
-        let mut keep_verdict = |grant, reads: ReadSet| {
+        let mut keep_verdict = |grant, mut reads: ReadSet| {
             self.checked_trees.insert_all(reads.get_trees());
             // The gateway may hold later events already, so it must not hear `Watched` and then an earlier expiry.
             let is_valid = cursor.epoch == version.epoch()
                 && recent_writes.is_unchanged_since(checked_seq, &reads)
                 && !(reads.get_inputs().has_read_time && expires_ms <= version.time_ms());
-            let weight_bytes = measure_grant(&reads) * GRANT_SIZE_FACTOR;
             if is_valid && reads.is_empty() {
                 AccessVerdict::Allowed
-            } else if is_valid
-                && is_within_share(weight_bytes.min(self.max_bytes), self.size_bytes, self.max_bytes)
-            {
+            } else if is_valid && self.size_bytes < self.max_bytes {
+                // A grant of whole trees is small, and costs checks only when they are written.
+                if self.size_bytes >= self.max_bytes / 4 * 3 || reads.get_size_bytes() > MAX_EXACT_READ_BYTES
+                {
+                    reads.widen_to_trees(version.catalog());
+                }
                 self.insert((link, grant), reads, expires_ms);
                 AccessVerdict::Watched
             } else {

@@ -13,12 +13,13 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use curlew_btree::KeyRange;
+use curlew_types::Catalog;
 
 pub use self::index::ReadIndex;
 pub use self::tracker::ReadTracker;
 pub(crate) use self::tracker::TrackedReads;
 pub use self::writes::{RecentWrites, TreeSet, WrittenKeys};
-use crate::store::TreeId;
+use crate::store::{TASKS_TREE, TreeId, list_application_trees};
 
 /// The memory of a key, and of an interval besides its bounds, in a read set and in a [`ReadIndex`].
 const KEY_BYTES: usize = 48;
@@ -120,6 +121,17 @@ impl ReadSet {
     pub fn get_size_bytes(&self) -> usize {
         let measure_interval = |interval: &Interval| INTERVAL_OVERHEAD_BYTES + interval.bounds.len();
         KEY_BYTES * self.key_hashes.len() + self.intervals.iter().map(measure_interval).sum::<usize>()
+    }
+
+    /// Replaces the reads of a room's access function by reads of their whole trees, unless that saves no memory.
+    pub fn widen_to_trees(&mut self, catalog: &Catalog) {
+        let trees = [TASKS_TREE].into_iter().chain(list_application_trees(catalog));
+        let intervals = (trees.filter(|&tree| self.trees.contains(tree)))
+            .map(|tree| Interval::new(tree, KeyRange::starting_at(&[])));
+        let widened = Self { key_hashes: Box::default(), intervals: intervals.collect(), ..*self };
+        if widened.get_size_bytes() < self.get_size_bytes() {
+            *self = widened;
+        }
     }
 
     /// Returns whether the transaction read `key` of `tree`, whose hash is `hash`.

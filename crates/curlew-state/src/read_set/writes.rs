@@ -31,6 +31,10 @@ impl TreeSet {
         self.0 |= other.0;
     }
 
+    pub(super) fn contains(self, tree: TreeId) -> bool {
+        self.intersects(Self::from_tree(tree))
+    }
+
     pub(super) fn intersects(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
@@ -62,7 +66,7 @@ impl WrittenKeys {
         tree: TreeId,
         get_key: impl FnOnce() -> K,
     ) {
-        if watched_trees.intersects(TreeSet::from_tree(tree)) {
+        if watched_trees.contains(tree) {
             self.bytes.reserve(TYPICAL_ENTRY_BYTES);
             append_access(&mut self.bytes, (tree, get_key().as_ref(), None));
         } else {

@@ -15,7 +15,9 @@ pub(crate) use packed_run::{PackedRun, append_access, list_accesses};
 pub(crate) use partitions::{APPLICATION_PARTITION_COUNT, Partitions, Trees, TreesLoader, find_partition};
 pub(crate) use pending::PendingStore;
 pub(crate) use prefetch::{DeferringStore, KeyList, write_prefetched};
-pub(crate) use undo_log::{PastState, ReplacedValues, UndoChunk, UndoLog, list_changed_trees};
+pub(crate) use undo_log::{
+    PastState, ReplacedValues, UndoChunk, UndoLog, list_application_trees, list_changed_trees,
+};
 use write_log::PendingCursor;
 pub(crate) use write_log::{Write, WriteLog, hash_key};
 

@@ -77,17 +77,18 @@ impl UndoChunk {
 
 /// Returns the trees that a deploy from `old` to `new` may have removed or rewritten.
 pub(crate) fn list_changed_trees(old: &Catalog, new: &Catalog) -> Vec<TreeId> {
-    let list_trees = |catalog: &Catalog| -> BTreeSet<TreeId> {
-        let index_trees =
-            catalog.tables().flat_map(|table| &table.indexes).map(|index| get_index_tree(index.id));
-        catalog.tables().map(|table| get_table_tree(table.id)).chain(index_trees).collect()
-    };
     let has_changed_tasks = old.tasks().any(|task| new.get_task_by_id(task.id) != Some(task));
-    list_trees(old)
-        .difference(&list_trees(new))
+    list_application_trees(old)
+        .difference(&list_application_trees(new))
         .copied()
         .chain(has_changed_tasks.then_some(TASKS_TREE))
         .collect()
+}
+
+/// Returns the trees of the tables and indexes of `catalog`.
+pub(crate) fn list_application_trees(catalog: &Catalog) -> BTreeSet<TreeId> {
+    let index_trees = catalog.tables().flat_map(|table| &table.indexes).map(|index| get_index_tree(index.id));
+    catalog.tables().map(|table| get_table_tree(table.id)).chain(index_trees).collect()
 }
 
 /// Locates a replaced value in a [`Segment`].

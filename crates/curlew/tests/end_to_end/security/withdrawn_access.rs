@@ -175,8 +175,7 @@ fn access_that_depends_on_the_time_ends_without_any_record() {
     let find_shift = |attempt: u32| {
         let room = format!("shift:{}", read_unix_time_ms() + (1_500 << attempt));
         socket.send(json!({"join": {"id": attempt, "rooms": [room]}}));
-        let text = socket.0.read().unwrap().into_text().unwrap();
-        text.contains("joined").then_some(room)
+        socket.read_any_frame().get("joined").map(|_| room)
     };
     let room = (0..5).find_map(find_shift).unwrap();
     expect_left(&mut socket, &room, "access_denied");
