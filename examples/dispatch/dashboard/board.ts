@@ -28,14 +28,14 @@ export interface Job extends Location {
 }
 
 type JobChange = Location & { jobId: number; driverId: string | null; atMs: number };
-type Movement = Location & { driverId: string; headingDegrees: number };
-type ZoneEvents = { moved: Movement } & Record<"created" | Exclude<JobState, "open">, JobChange>;
+type ZoneEvents = { moved: unknown } & Record<"created" | Exclude<JobState, "open">, JobChange>;
 
 /** The number of zones on the page. */
 const ZONE_LIMIT = 40;
 
 export interface BoardListener {
-  onJobsLoaded(): void;
+  /** Gets the open and assigned jobs exactly where the calls of `onJobChanged` start, oldest first. */
+  onJobsLoaded(jobs: readonly Job[]): void;
   onJobChanged(job: Job): void;
   onNotice(text: string): void;
 }
@@ -51,10 +51,9 @@ export class Board {
 
   constructor(private readonly monitor: StalenessMonitor) {}
 
-  /** The table `zones` is published, so its list needs no mapping. */
   followZones(client: CurlewClient, listener: BoardListener): void {
     const query = { name: "listZones", args: { limit: ZONE_LIMIT } };
-    const list = new LiveList<Zone>(client, { rooms: "zoneList", query, table: "zones", limit: ZONE_LIMIT });
+    const list = new LiveList<Zone>(client, { query });
     this.followList(list, (zones) => {
       const joinIds = (rows: readonly Zone[]) => rows.map((zone) => zone.id).join();
       const hasOtherZones = joinIds(zones) !== joinIds(this.zones);
@@ -71,67 +70,68 @@ export class Board {
     return this.jobs.filter((job) => job.state === state);
   }
 
-  /** These tables are not published, because the zones' own events already describe their changes. */
   private followDriversAndJobs(client: CurlewClient, listener: BoardListener): void {
     for (const unsubscribe of this.unsubscribeFunctions.splice(0)) unsubscribe();
     this.drivers = this.jobs = [];
     if (this.zones.length === 0) {
-      listener.onJobsLoaded();
+      listener.onJobsLoaded([]);
       return;
     }
     const zoneIds = this.zones.map((zone) => zone.id);
-    const rooms = zoneIds.map((id) => `zone:${id}`);
     const createQuery = <Row>(name: string): QueryCall<Row[]> => ({ name, args: { zones: zoneIds } });
-    const drivers = new LiveList<Driver, ZoneEvents & { seeded: number }>(client, {
-      rooms: [...rooms, "seeds"],
-      query: createQuery("listZoneDrivers"),
-      mapEvent: ({ name, data }, getRow) => {
-        // This list joins first, so it hears of every bulk load that either list lacks.
-        if (name === "seeded") queueMicrotask(() => this.followDriversAndJobs(client, listener));
-        if (name !== "moved") return undefined;
-        const { driverId: id, lat, lng, headingDegrees } = data;
-        return { key: id, row: { id, name: getRow(id)?.name ?? id, lat, lng, headingDegrees } };
-      },
-    });
-    const jobs = new LiveList<Job, ZoneEvents>(client, {
-      rooms,
-      query: createQuery("listLiveJobs"),
-      orderBy: ["updatedAtMs"],
-      mapEvent({ name, data }) {
-        if (name === "moved") return undefined;
-        const { jobId: id, driverId, lat, lng, atMs } = data;
-        const state = name === "created" ? "open" : name;
-        return { key: id, row: { id, state, driverId, lat, lng, updatedAtMs: atMs } };
-      },
-      filter: ({ state }) => state === "open" || state === "assigned",
-      onChange: ({ row: job }) => {
-        if (job?.state === "completed" || job?.state === "expired") this.endedCounts[job.state]++;
-        if (job) listener.onJobChanged(job);
-      },
-      onGap: ({ reason }) => listener.onNotice(`Reload: events were missed (${reason})`),
-    });
+    const drivers = new LiveList<Driver>(client, { query: createQuery("listZoneDrivers") });
+    const jobs = new LiveList<Job>(client, { query: createQuery("listLiveJobs") });
+    let stopJobEvents: (() => void) | undefined;
     this.unsubscribeFunctions = [
+      () => stopJobEvents?.(),
       this.followList(drivers, (rows) => {
         this.drivers = rows;
+        // The feed needs the drivers' names.
+        stopJobEvents ??= this.followJobEvents(client, createQuery("listLiveJobs"), listener);
       }),
-      this.followList(jobs, (rows, isLoad) => {
+      this.followList(jobs, (rows) => {
         this.jobs = rows;
-        if (isLoad) listener.onJobsLoaded();
       }),
     ];
   }
 
-  /** Passes the rows of `list` to `onRows` while it is live. */
-  private followList<Row, Events>(
-    list: LiveList<Row, Events>,
-    onRows: (rows: readonly Row[], isLoad: boolean) => void,
+  /** A list skips states, and does not say how a job ended, so the feed and the counts come from the zones' events. */
+  private followJobEvents(
+    client: CurlewClient,
+    query: QueryCall<Job[]>,
+    listener: BoardListener,
   ): () => void {
+    const rooms = this.zones.map(({ id }) => `zone:${id}`);
+    const subscription = client
+      .join<Job[], ZoneEvents>(rooms, {
+        query,
+        onJoined: (jobs) =>
+          listener.onJobsLoaded(jobs.sort((left, right) => left.updatedAtMs - right.updatedAtMs)),
+        timeoutMs: Infinity,
+        onEvent: ({ name, data }) => {
+          if (name === "moved") return;
+          if (name === "completed" || name === "expired") this.endedCounts[name]++;
+          const { jobId: id, driverId, lat, lng, atMs } = data;
+          const state = name === "created" ? "open" : name;
+          listener.onJobChanged({ id, state, driverId, lat, lng, updatedAtMs: atMs });
+        },
+        onGap: ({ reason }) => {
+          listener.onNotice(`Reload: events were missed (${reason})`);
+          this.followDriversAndJobs(client, listener);
+        },
+      })
+      .catch((error) => listener.onNotice(`The feed has stopped: ${error}`));
+    return () => subscription.then((joined) => joined?.leave());
+  }
+
+  /** Passes the rows of `list` to `onRows` while it is live. */
+  private followList<Row>(list: LiveList<Row>, onRows: (rows: readonly Row[]) => void): () => void {
     let wasLive = false;
     return this.monitor.watchList(list, () => {
       const { status, rows, seq } = list.getSnapshot();
       // A load replaces the position, which is lower after a restore.
       if (status === "live") this.seq = wasLive ? Math.max(this.seq, seq) : seq;
-      if (status === "live") onRows(rows, !wasLive);
+      if (status === "live") onRows(rows);
       wasLive = status === "live";
     });
   }

@@ -50,7 +50,7 @@ async function runDashboard(): Promise<void> {
     async (jobId) => (await client.query<{ address: string } | null>("getJob", { jobId }))?.address,
   );
   board.followZones(client, {
-    onJobsLoaded: () => feed.reloadRows(),
+    onJobsLoaded: (jobs) => feed.reloadRows(jobs),
     onJobChanged(job) {
       map.addRipple(job);
       feed.showJob(job);

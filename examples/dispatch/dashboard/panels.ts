@@ -61,10 +61,11 @@ export class Feed {
     private readonly fetchAddress: (jobId: number) => Promise<string | undefined>,
   ) {}
 
-  reloadRows(): void {
+  reloadRows(jobs: readonly Job[]): void {
     this.list.replaceChildren();
     this.rows.clear();
-    for (const job of this.board.listJobs("assigned").slice(-MAX_FEED_LENGTH)) this.showJob(job);
+    for (const job of jobs.filter(({ state }) => state === "assigned").slice(-MAX_FEED_LENGTH))
+      this.showJob(job);
   }
 
   showJob(job: Job): void {

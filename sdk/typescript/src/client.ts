@@ -1,16 +1,19 @@
 // The client's API, and what it does with each frame about a request or a room.
 
 import { readRetryAfterMs } from "./backoffs.ts";
+import { copyCall } from "./calls.ts";
 import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
+import { DelayProbe } from "./delay-probe.ts";
 import { CurlewError, createSystemError, isTransient } from "./errors.ts";
+import { LiveStore } from "./live-store.ts";
 import { Memberships } from "./memberships.ts";
+import { OptimisticUpdate } from "./optimistic.ts";
+import { type CallOptions, type ClientOptions, checkPositive } from "./options.ts";
 import { Persistence, type PersistenceOptions } from "./persistence.ts";
-import { createSessionId, drawBackoffMs, host, Timer, type WebSocketConstructor } from "./platform.ts";
+import { createSessionId, drawBackoffMs, host, Timer } from "./platform.ts";
 import {
-  type Call,
   getPosition,
   type JoinedFrame,
-  MAX_NAME_BYTES,
   MAX_ROOM_ADDRESS_BYTES,
   MAX_ROOMS_PER_CONNECTION,
   type Position,
@@ -33,48 +36,7 @@ import type { SavedState } from "./stored-value.ts";
 import { readSubject, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
-import { checkIdentifier, copyValue } from "./values.ts";
-
-export interface ClientOptions {
-  /** The base URLs of the cluster's nodes or gateways, such as `https://HOST:PORT`. */
-  urls: readonly string[];
-  /** A token, or a function that is called at the start, before each expiry and upon `token_expired` or `invalid_token`. */
-  token?: string | TokenProvider | undefined;
-  /** The user to whom the client's calls belong. The default is the `sub` claim of its first token. */
-  subject?: string | undefined;
-  /** How long a call or join is retried before it fails. The default is 30,000. */
-  timeoutMs?: number;
-  /** With `false`, a request that a node refuses as `overloaded` fails at once, and starts no backoff. */
-  retriesOverloaded?: boolean;
-  /**
-   * The silence after which the client pings its node, so that it leaves a frozen one about 300 ms later. The
-   * default is 500 in a visible page that listens to a room, and otherwise `Infinity`.
-   */
-  heartbeatMs?: number;
-  /** The number of pending requests past which new ones fail with `overloaded`. The default is 16,384. */
-  maxPendingRequests?: number;
-  /** The same for their total size. The default is 64 MiB. */
-  maxPendingBytes?: number;
-  /** The default is JSON. `@curlew/client/msgpack` has the alternative. */
-  codec?: Codec;
-  /** The default is the global `WebSocket`, or `ws` in Node. */
-  WebSocket?: WebSocketConstructor;
-  /** Keeps the pending mutations and the cursor across restarts. */
-  persistence?: PersistenceOptions;
-  /** Gets what a listener or the storage throws or rejects with. The default is `console.error`. */
-  onListenerError?(error: unknown): void;
-}
-
-export interface CallOptions {
-  /** Overrides the client's `timeoutMs`. With `Infinity`, the retry budget does not fail the call either. */
-  timeoutMs?: number;
-  /**
-   * With `false`, the call is not saved, is sent at most once, and fails at once during a backoff. Such a
-   * mutation still runs after the client's earlier ones, but later ones do not wait for it, and it never
-   * runs after one of them. That suits a value that the next call replaces.
-   */
-  retry?: boolean;
-}
+import { checkIdentifier } from "./values.ts";
 
 export type ConnectionState =
   /** The first connection is being opened. */
@@ -86,18 +48,9 @@ export type ConnectionState =
   /** The client has stopped permanently. */
   | { status: "closed"; error: CurlewError };
 
-export function checkPositive(parameter: string, value: number): number {
-  if (!(value > 0)) throw new RangeError(`${parameter} is ${value}, expected a positive number`);
-  return value;
-}
-
 /** Returns whether `request` is a mutation of an earlier client. Only for a client that has sent nothing. */
 function isRestored({ body, unrefusedAttemptCount }: Request): boolean {
   return body.kind === "mutation" && (unrefusedAttemptCount > 0 || body.failure !== undefined);
-}
-
-function copyCall(name: string, args: object = {}): Call {
-  return { name: checkIdentifier("name", name, MAX_NAME_BYTES), args: copyValue(args, "args") };
 }
 
 /** A connection to a cluster that moves between nodes by itself. */
@@ -136,9 +89,18 @@ export class CurlewClient {
   /** The last resume of the connection, until one is accepted. */
   private resume: { id: number; failureCount: number } | undefined;
   private readonly resumeTimer = new Timer();
-  /** The callbacks of `probeConnection` that wait for this connection's heartbeats, by the id of their ping. */
-  private readonly probeCallbacks = new Map<number, (isBehind: boolean) => void>();
-  private lastPingId = 0;
+  /** For this package only. */
+  readonly delayProbe = new DelayProbe({
+    isConnected: () => this.currentState.status === "connected",
+    sendPing: (id) => {
+      this.transport.checkForSuspension();
+      const canSend = this.transport.isOpen && this.resume === undefined;
+      if (canSend) this.transport.sendRequest({ ping: { id } });
+      return canSend;
+    },
+  });
+  /** For this package only. */
+  readonly liveStore: LiveStore;
 
   /** Starts connecting. Requests may be made at once. */
   constructor(private readonly options: ClientOptions) {
@@ -163,6 +125,16 @@ export class CurlewClient {
         getLowestSavedId: (session) => saved.slot.getLowestSavedId(session),
       },
     );
+    this.liveStore = new LiveStore({
+      codec,
+      heartbeatMs,
+      probe: this.delayProbe,
+      isOpen: () => this.transport.isOpen,
+      allocateId: () => this.requests.allocateId(),
+      sendFrame: (frame) => this.transport.sendFrame(frame),
+      getSession: () => this.session,
+      runListener: (listener) => this.runListener(listener),
+    });
     this.transport = new Transport(
       {
         urls: [...urls],
@@ -180,13 +152,16 @@ export class CurlewClient {
         },
         onTransfer: (elapsedMs) => this.requests.extendTimeouts(elapsedMs),
         onLost: (reason) => this.handleLoss(reason),
-        onMoved: () => this.resetConnection(),
+        onMoved: () => {
+          this.resetConnection();
+          this.liveStore.notifySubscribers();
+        },
         onStayed: () => this.flushRequests(),
         hasRequests: () => this.requests.pendingCount > 0,
-        isListening: () => !this.rooms.isEmpty,
+        isListening: () => !this.rooms.isEmpty || !this.liveStore.isEmpty,
         onRefused: (error) => this.closeWith(error),
         isAnswerOwed: () =>
-          this.requests.unansweredCount > 0 || this.rooms.hasPins || this.probeCallbacks.size > 0,
+          this.requests.unansweredCount > 0 || this.rooms.hasPins || this.delayProbe.isAnswerOwed,
       },
     );
     if (options.persistence && saved) {
@@ -220,7 +195,8 @@ export class CurlewClient {
 
   /**
    * Calls a mutation, which runs at most once and never before this client's earlier ones. Rejects
-   * with a `CurlewError`, whose `outcome` says whether the mutation may have committed.
+   * with a `CurlewError`, whose `outcome` says whether the mutation may have committed. When it resolves, each of
+   * the client's live queries reflects the mutation or is not `live`.
    */
   mutate<Result>(call: MutationCall<Result>, options?: CallOptions): Promise<Result>;
   mutate<Result = unknown>(name: string, args?: object, options?: CallOptions): Promise<Result>;
@@ -244,14 +220,6 @@ export class CurlewClient {
     const call = options.query ? copyCall(options.query.name, options.query.args) : null;
     const listener = options as JoinOptions<unknown>;
     return this.submitRequest({ kind: "join", call, rooms: addresses, listener }, options);
-  }
-
-  /** Pings the node, unless the rooms are not resumed. The answer calls `onAnswer`. For this package only. */
-  probeConnection(onAnswer: (isBehind: boolean) => void): void {
-    if (!this.transport.isOpen || this.resume !== undefined) return;
-    const id = ++this.lastPingId;
-    this.probeCallbacks.set(id, onAnswer);
-    this.transport.sendRequest({ ping: { id } });
   }
 
   /** Stops permanently. Pending requests fail, and subscriptions lose their rooms. */
@@ -364,9 +332,19 @@ export class CurlewClient {
     return new Promise((resolvePromise, rejectPromise) => {
       if (this.currentState.status === "closed") throw this.currentState.error;
       const canRetry = body.kind === "join" || options.retry !== false;
-      const resolve = (result: unknown) =>
-        this.reportOutcome(request, () => resolvePromise(result as Result));
-      const reject = (error: CurlewError) => this.reportFailure(request, error, rejectPromise);
+      const isOptimistic = body.kind === "mutation" && options.optimistic !== undefined;
+      const update = isOptimistic ? new OptimisticUpdate((store) => options.optimistic?.(store)) : undefined;
+      const waitForRecord = (seq: number | undefined, settle: () => void) =>
+        body.kind === "mutation" && seq !== undefined
+          ? this.liveStore.waitForRecord(seq, update, settle)
+          : settle();
+      const resolve = (result: unknown, seq?: number) =>
+        waitForRecord(seq, () => this.reportOutcome(request, () => resolvePromise(result as Result)));
+      const reject = (error: CurlewError) =>
+        waitForRecord(error.seq, () => {
+          this.reportFailure(request, error, rejectPromise);
+          if (update) this.liveStore.removeOptimisticUpdate(update);
+        });
       const request: Request = this.requests.insertRequest({
         body,
         byteCount,
@@ -375,6 +353,8 @@ export class CurlewClient {
         resolve,
         reject,
       });
+      if (update)
+        this.liveStore.addOptimisticUpdate(update, { id: request.id, mayHaveRun: () => mayHaveRun(request) });
       this.transport.checkForSuspension();
       this.transport.cancelIdleDelay();
       this.flushRequests();
@@ -461,6 +441,7 @@ export class CurlewClient {
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.branchSuffix = branch === undefined ? "" : `-${branch}`;
     this.persistence?.handleWelcome();
+    this.liveStore.sendWatches();
     this.startResume(0);
     this.flushRequests();
   }
@@ -502,15 +483,19 @@ export class CurlewClient {
     this.flushRequests();
     if (this.transport.isOpen)
       this.setState({ status: "connected", node: this.node, url: this.transport.url });
+    if (this.transport.isOpen) this.delayProbe.handleConnected();
   }
 
   private handleLoss(reason: string): void {
     this.resetConnection();
+    this.delayProbe.handleLoss();
     this.setState({ status: "reconnecting", reason });
+    this.liveStore.notifySubscribers();
   }
 
   private resetConnection(): void {
-    this.probeCallbacks.clear();
+    this.delayProbe.resetConnection();
+    this.liveStore.resetConnection();
     this.resume = undefined;
     this.resumeTimer.cancel();
     this.requests.resetConnection();
@@ -518,16 +503,12 @@ export class CurlewClient {
     this.records.resetConnection();
   }
 
-  private handleFrame(
-    { reply, joined, events, gap, left, heartbeat }: ServerFrame,
-    messageLength: number,
-  ): void {
+  private handleFrame(frame: ServerFrame, messageLength: number): void {
+    const { reply, joined, events, gap, left, heartbeat, results } = frame;
     if (heartbeat?.branch !== undefined) this.branchSuffix = `-${heartbeat.branch}`;
-    if (heartbeat?.pingId !== undefined) {
-      const onAnswer = this.probeCallbacks.get(heartbeat.pingId);
-      this.probeCallbacks.delete(heartbeat.pingId);
-      onAnswer?.(heartbeat.behind === true);
-    }
+    if (heartbeat?.pingId !== undefined)
+      this.delayProbe.handleAnswer(heartbeat.pingId, heartbeat.behind === true);
+    if (results) this.observePosition(results);
     if (events) {
       this.records.addFrame(events);
     } else if (reply) {
@@ -544,6 +525,7 @@ export class CurlewClient {
       const position = getPosition(heartbeat);
       if (position && this.records.finishRecord()) this.advanceStream(position, true);
     }
+    this.liveStore.handleFrame(frame);
   }
 
   /** Returns whether the connection is still open, which a listener may have ended. */
@@ -584,7 +566,7 @@ export class CurlewClient {
     }
     this.requests.finishCall(request, messageLength);
     if (error) request.reject(error);
-    else request.resolve(reply.result ?? null);
+    else request.resolve(reply.result ?? null, position?.seq);
   }
 
   private handleUnstoredError(request: Request, error: CurlewError): void {
@@ -687,10 +669,12 @@ export class CurlewClient {
     const reportClosure = () => {
       for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);
       this.setState(this.currentState);
+      this.liveStore.notifySubscribers();
       this.evictRooms(this.rooms.listAddresses(), error);
     };
-    if (this.persistence) this.persistence.close(reportClosure);
-    else reportClosure();
+    this.persistence?.close(reportClosure);
+    this.liveStore.close(error);
+    if (!this.persistence) reportClosure();
   }
 
   private setState(state: ConnectionState): void {

@@ -1,9 +1,13 @@
 // The main entry, for browsers and React Native. It has no dependency.
 
-export { type CallOptions, type ClientOptions, type ConnectionState, CurlewClient } from "./client.ts";
+export { type ConnectionState, CurlewClient } from "./client.ts";
 export type { Codec } from "./codec.ts";
 export { CurlewError, type ErrorOutcome, type ErrorSource } from "./errors.ts";
 export { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
+export { LiveQuery } from "./live-query.ts";
+export type { LiveQuerySnapshot, LiveStatus } from "./live-view.ts";
+export type { OptimisticStore } from "./optimistic.ts";
+export type { CallOptions, ClientOptions } from "./options.ts";
 export type { PersistenceOptions, PersistentSubscription, RestoredMutation } from "./persistence.ts";
 export type { WebSocketConstructor } from "./platform.ts";
 export type { Gap, JoinOptions, Removal, RoomEvent, Subscription } from "./rooms.ts";

@@ -1,314 +1,212 @@
-// A query's rows, kept current and in order by the changes that their rooms get.
+// A live query whose result is a list of rows, with paging and lookup by key.
 
-import { type CurlewClient, checkPositive } from "./client.ts";
-import { CurlewError, hasSystemCode } from "./errors.ts";
-import { Timer } from "./platform.ts";
-import type { FieldTypes } from "./protocol.ts";
-import type { Gap, RoomEvent, Subscription } from "./rooms.ts";
-import { encodeKey, type RowOrder, SortedRows } from "./sorted-rows.ts";
-import type { AnyEvents, QueryCall, RoomAddresses, RowChange } from "./typed.ts";
+import type { CurlewClient } from "./client.ts";
+import { LiveQuery } from "./live-query.ts";
+import { diffItems } from "./live-values.ts";
+import type { LiveQuerySnapshot, LiveStatus } from "./live-view.ts";
+import { checkPositive } from "./options.ts";
+import { encodeKey, getRowKey, type RowOrder, RowSorter } from "./row-order.ts";
+import type { QueryCall, RowChange } from "./typed.ts";
 
-const CHANGE_EVENT = "$change";
-const DEPLOY_EVENT = "$deploy";
-/** Each deploy sends that event to this room, and to one that has each published table's name as its key. */
-const DEPLOYS_ROOM = "$deploys";
-/**
- * After a deploy, every open list reloads. Each waits a random part of a window that grows with its rows, and
- * so with the cost of its query.
- */
-const RELOAD_WINDOW = { minMs: 500, perRowMs: 5, maxMs: 5_000 };
-/** How long a list may wait for a query in place of a change, before it is `reloading`. */
-const MAX_LIVE_FREEZE_MS = 250;
-
-type Change<Row> = Pick<RowChange<Row>, "key" | "row">;
-
-/** With generated types, a misspelled table does not compile. */
-type PublishedTable<Events> = Events extends { $change: { table: infer Table } } ? Table : string;
-
-export interface LiveListOptions<Row, Events = AnyEvents> extends RowOrder<Row> {
-  rooms: RoomAddresses<Events>;
-  /** Returns the rows that are in `rooms`, in the form in which they are published. */
+export interface LiveListOptions<Row> extends RowOrder<Row> {
+  /** Returns the rows. */
   query: QueryCall<readonly Row[]>;
-  /** The published table whose changes apply. The list fails if a deploy stops publishing it. */
-  table?: PublishedTable<Events>;
-  /** For rows that are not published: returns the change that an event stands for, if any. */
-  mapEvent?(event: RoomEvent<Events>, getRow: (key: unknown) => Row | undefined): Change<Row> | undefined;
-  /** The condition by which `query` returns fewer rows than `rooms` hold. */
-  filter?(row: Row): boolean;
-  /** The limit of `query`, which must then return the first rows in this list's order. */
+  /** The number of rows by which `loadMore` raises the argument `limit` of `query`. It is also that argument's default. */
+  pageSize?: number;
+  /** The most rows that the list shows. A paged list ignores it. */
   limit?: number;
-  /** Called for each event that changes a row or removes it, after all changes of its record. */
-  onChange?(change: Change<Row>, event: RoomEvent<Events>): void;
-  /** Called before the list reloads because of a gap. */
-  onGap?(gap: Gap): void;
+  /** Called for each committed row that differs from the previous result's. `row` is `null` for a removal. */
+  onChange?(change: Pick<RowChange<Row>, "key" | "row">, record: { seq: number }): void;
 }
 
-/** `rows` is always what the query returned, or would have returned, at the end of record `seq`. */
 export interface LiveListSnapshot<Row> {
-  /** While it is `reloading`, and once it has `failed`, `rows` does not change. */
-  readonly status: "loading" | "live" | "reloading" | "failed";
+  readonly status: LiveStatus;
+  /** `committedResult` with the optimistic updates. */
   readonly rows: readonly Row[];
-  /** The record of the last load or change. */
+  /** The rows that the query returned at the end of record `seq`. */
+  readonly committedResult: readonly Row[];
   readonly seq: number;
   /** Why it has `failed`. */
   readonly error?: unknown;
+  readonly isOptimistic: boolean;
+  /** Whether a paged list has as many rows as it asked for, so that `loadMore` may find more. */
+  readonly hasMore: boolean;
 }
 
-/** It is in its rooms while it has a listener. */
-export class LiveList<Row, Events = AnyEvents> {
-  private readonly rows: SortedRows<Row>;
-  private readonly limit: number;
-  /** Whether `table` was published at any load. From then on, the list fails without it. */
-  private wasTablePublished = false;
+/** The live query of one value of the argument `limit`. */
+interface Page<Row> {
+  readonly query: LiveQuery<readonly Row[]>;
+  readonly limit: number;
+  unsubscribe?: (() => void) | undefined;
+}
+
+function createEmptySnapshot(status: LiveStatus): LiveListSnapshot<never> {
+  return { status, rows: [], committedResult: [], seq: 0, isOptimistic: false, hasMore: false };
+}
+
+/** It watches its query while it has a listener. */
+export class LiveList<Row> {
   private readonly listeners = new Set<() => void>();
-  private state: Omit<LiveListSnapshot<Row>, "rows"> = { status: "loading", seq: 0 };
-  private snapshot: LiveListSnapshot<Row> | undefined;
-  private isNotificationScheduled = false;
-  /** Ends the join whose events apply. */
-  private leaveCurrent: (() => void) | undefined;
-  /** Ends the join that is to replace it. */
-  private leavePending: (() => void) | undefined;
-  /** Rows that follow this one may exist without the list knowing them, because of `limit`. */
-  private boundary: Row | undefined;
-  /** The events of the record that is being delivered. */
-  private recordEvents: RoomEvent<Events>[] = [];
-  /** The changes that `rows` lacks, by encoded key: those of one record, or of all since the list froze. */
-  private readonly stagedRows = new Map<string, Row | null>();
-  /** Whether changes cannot make `rows` equal the query, so that it stays as it is until the next load. */
-  private isFrozen = false;
-  /** Whether a change since the last deploy contradicted the options, so that only the query knows the rows. */
-  private hasContradiction = false;
-  private readonly reloadTimer = new Timer();
-  private readonly freezeTimer = new Timer();
+  private readonly maxRowCount: number;
+  private readonly sorter: RowSorter<Row>;
+  private page: Page<Row>;
+  /** The page whose rows are shown until `page` has a result. */
+  private previousPage: Page<Row> | undefined;
+  private snapshot: LiveListSnapshot<Row> = createEmptySnapshot("loading");
+  /** What `snapshot` was computed from: the snapshots of `page` and of the page whose rows are shown. */
+  private sources: Record<"requested" | "shown", LiveQuerySnapshot<readonly Row[]>> | undefined;
+  /** The sorted form of each result, so that `rows` keeps its identity when only the status changes. */
+  private readonly rowsByResult = new WeakMap<readonly Row[], readonly Row[]>();
+  private rowIndex: { rows: readonly Row[]; rowsByKey: Map<string, Row> } | undefined;
+  /** The committed rows whose changes `onChange` has got. */
+  private reportedRows: readonly Row[] | undefined;
 
   constructor(
     private readonly client: CurlewClient,
-    private readonly options: LiveListOptions<Row, Events>,
+    private readonly options: LiveListOptions<Row>,
   ) {
-    if (options.table === undefined && options.mapEvent === undefined)
-      throw new TypeError("a live list needs the option table or mapEvent");
-    this.limit = checkPositive("limit", options.limit ?? Infinity);
-    this.rows = new SortedRows(options);
+    const { query, pageSize, limit = Infinity } = options;
+    this.sorter = new RowSorter(options);
+    this.maxRowCount = pageSize === undefined ? checkPositive("limit", limit) : Infinity;
+    if (pageSize === undefined) {
+      this.page = { query: new LiveQuery(client, query), limit: Infinity };
+      return;
+    }
+    if (!Number.isSafeInteger(pageSize) || pageSize <= 0)
+      throw new RangeError(`pageSize is ${pageSize}, expected a positive integer`);
+    this.page = this.createPage((query.args as { limit?: number } | undefined)?.limit ?? pageSize);
   }
 
   /** Returns the same object until the list changes. */
   readonly getSnapshot = (): LiveListSnapshot<Row> => {
-    this.snapshot ??= { ...this.state, rows: [...this.rows.items] };
+    const requested = this.page.query.getSnapshot();
+    const shownPage = (requested.result === undefined && this.previousPage) || this.page;
+    const shown = shownPage.query.getSnapshot();
+    if (requested !== this.sources?.requested || shown !== this.sources.shown) {
+      this.sources = { requested, shown };
+      this.snapshot = this.createSnapshot(requested, shownPage);
+    }
     return this.snapshot;
   };
 
-  /** Calls `listener` after each batch of changes, until the returned function is called. */
+  /** Calls `listener` after each change, until the returned function is called. */
   readonly subscribe = (listener: () => void): (() => void) => {
     const entry = () => listener();
     this.listeners.add(entry);
-    if (this.listeners.size === 1) this.reload();
+    this.updateSubscriptions();
     return () => {
-      if (!this.listeners.delete(entry) || this.listeners.size > 0) return;
-      this.leaveRooms();
-      if (this.state.status === "live") this.markReloading();
+      this.listeners.delete(entry);
+      this.updateSubscriptions();
     };
   };
 
-  /** Returns the row with the primary key `key`. */
-  readonly getRow = (key: unknown): Row | undefined => this.rows.getRow(encodeKey(key));
-
-  /** Loads the rows again, which is the way to retry after a failure. */
-  readonly reload = (): void => {
-    if (this.listeners.size === 0) return;
-    this.markReloading();
-    this.joinRooms();
+  /** Returns the row of the snapshot's `rows` that has the primary key `key`. */
+  readonly getRow = (key: unknown): Row | undefined => {
+    const { rows } = this.getSnapshot();
+    this.rowIndex ??= { rows: [], rowsByKey: new Map() };
+    const { rowsByKey } = this.rowIndex;
+    for (const [encodedKey, { row }] of this.listChanges(this.rowIndex.rows, rows)) {
+      if (row === null) rowsByKey.delete(encodedKey);
+      else rowsByKey.set(encodedKey, row);
+    }
+    this.rowIndex.rows = rows;
+    return rowsByKey.get(encodeKey(key));
   };
 
-  private markReloading(): void {
-    this.isFrozen = true;
-    if (this.state.status !== "loading") this.setState({ status: "reloading", seq: this.state.seq });
+  /** Watches the query again after a refusal. */
+  readonly reload = (): void => this.page.query.reload();
+
+  /** Raises the query's argument `limit` by `pageSize`. The list is `reloading`, with its rows, until the result arrives. */
+  readonly loadMore = (): void => {
+    const { page, options } = this;
+    if (options.pageSize === undefined) throw new TypeError("loadMore needs the option pageSize");
+    const hasResult = page.query.getSnapshot().result !== undefined;
+    (hasResult ? this.previousPage : page)?.unsubscribe?.();
+    if (hasResult) this.previousPage = page;
+    this.page = this.createPage(page.limit + options.pageSize);
+    this.updateSubscriptions();
+    this.handleChange();
+  };
+
+  private createPage(limit: number): Page<Row> {
+    const listCall = this.options.query;
+    const previousResult = this.previousPage?.query.getSnapshot().committedResult;
+    const call = { name: listCall.name, args: { ...listCall.args, limit } };
+    return { query: new LiveQuery(this.client, call, { listCall, previousResult }), limit };
   }
 
-  /** A pending join's result follows every frame so far in the stream, so one at a time is enough. */
-  private joinRooms(expectsTable = this.options.table !== undefined): void {
-    if (this.leavePending) return;
-    const deployRoom = expectsTable ? `${DEPLOYS_ROOM}:${this.options.table}` : DEPLOYS_ROOM;
-    let hasLeft = false;
-    const leave = () => {
-      hasLeft = true;
-      subscription.then((joined) => joined?.leave());
-    };
-    // An exception leaves the rows in an unknown state, so it fails the list.
-    const guardListener =
-      <Arguments extends unknown[]>(listener: (...values: Arguments) => void) =>
-      (...values: Arguments): undefined => {
-        try {
-          if (!hasLeft) listener(...values);
-        } catch (error) {
-          this.failWith(error);
-        }
+  /** The previous page stays subscribed, so that its rows and their optimistic updates stay current. */
+  private updateSubscriptions(): void {
+    for (const page of this.previousPage ? [this.previousPage, this.page] : [this.page]) {
+      if (this.listeners.size > 0) {
+        page.unsubscribe ??= page.query.subscribe(() => this.handleChange());
+      } else {
+        page.unsubscribe?.();
+        page.unsubscribe = undefined;
+      }
+    }
+  }
+
+  private handleChange(): void {
+    if (this.page.query.getSnapshot().result !== undefined) {
+      this.previousPage?.unsubscribe?.();
+      this.previousPage = undefined;
+    }
+    if (this.options.onChange) this.client.runListener(() => this.reportRowChanges());
+    for (const listener of [...this.listeners])
+      if (this.listeners.has(listener)) this.client.runListener(listener);
+  }
+
+  private reportRowChanges(): void {
+    const { status, committedResult, seq } = this.getSnapshot();
+    if (status === "loading" || status === "failed") return;
+    const changes = this.listChanges(this.reportedRows ?? committedResult, committedResult);
+    this.reportedRows = committedResult;
+    for (const change of changes.values())
+      this.client.runListener(() => this.options.onChange?.(change, { seq }));
+  }
+
+  /** Returns the changes by encoded key. Unchanged rows are identical, so only the others' keys are encoded. */
+  private listChanges(oldRows: readonly Row[], newRows: readonly Row[]) {
+    const changes = new Map<string, Pick<RowChange<Row>, "key" | "row">>();
+    const { removedItems, addedItems } = diffItems(oldRows, newRows);
+    for (const [index, row] of [...removedItems, ...addedItems].entries()) {
+      const key = getRowKey(row, this.options);
+      changes.set(encodeKey(key), { key, row: index < removedItems.length ? null : row });
+    }
+    return changes;
+  }
+
+  private createSnapshot(requested: LiveQuerySnapshot<unknown>, shownPage: Page<Row>): LiveListSnapshot<Row> {
+    const { result, committedResult, seq, isOptimistic } = shownPage.query.getSnapshot();
+    const failure = requested.error && { error: requested.error };
+    if (result === undefined || committedResult === undefined)
+      return { ...createEmptySnapshot(requested.status), ...failure };
+    try {
+      return {
+        status: requested.status === "loading" ? "reloading" : requested.status,
+        committedResult: this.arrangeRows(committedResult, shownPage),
+        rows: this.arrangeRows(result, shownPage),
+        seq,
+        ...failure,
+        isOptimistic,
+        hasMore: committedResult.length >= shownPage.limit,
       };
-    this.leavePending = leave;
-    const subscription: Promise<Subscription | undefined> = this.client
-      .join([this.options.rooms, deployRoom].flat() as RoomAddresses<Events>, {
-        query: this.options.query,
-        timeoutMs: Infinity,
-        onJoined: guardListener((rows, seq, fieldTypes) => {
-          this.wasTablePublished ||= expectsTable;
-          this.loadRows(rows, seq, fieldTypes);
-        }),
-        onEvent: guardListener((event) => this.recordEvents.push(event)),
-        onRecordEnd: guardListener((seq) => this.handleRecord(seq)),
-        onGap: guardListener((gap) => {
-          this.options.onGap?.({ ...gap, rooms: gap.rooms.filter((room) => room !== deployRoom) });
-          this.reload();
-        }),
-        onRemoved: guardListener(({ error }) => this.failWith(error)),
-      })
-      .catch(
-        guardListener((error: unknown) => {
-          const isUnknownRoom = error instanceof CurlewError && hasSystemCode(error, "unknown_room");
-          if (!isUnknownRoom || !expectsTable || this.wasTablePublished) throw error;
-          this.leavePending = undefined;
-          this.joinRooms(false);
-        }),
-      );
-  }
-
-  private loadRows(rows: readonly Row[], seq: number, fieldTypes: FieldTypes | undefined): void {
-    this.leaveCurrent?.();
-    [this.leaveCurrent, this.leavePending] = [this.leavePending, undefined];
-    if (!Array.isArray(rows)) throw new TypeError(`${this.options.query.name} must return an array of rows`);
-    this.rows.replaceRows(rows, fieldTypes);
-    // Several rooms may each have a view of one row.
-    if (this.rows.items.length < rows.length && [this.options.rooms].flat().length === 1)
-      throw new TypeError(`${this.options.query.name} returned several rows with the same primaryKey`);
-    this.boundary = undefined;
-    this.isFrozen = false;
-    this.stagedRows.clear();
-    this.reloadTimer.cancel();
-    this.freezeTimer.cancel();
-    this.enforceLimit();
-    // Duplicates count toward the query's limit.
-    if (rows.length >= this.limit) this.boundary = this.rows.items[this.rows.items.length - 1];
-    this.setState({ status: "live", seq });
-  }
-
-  private handleRecord(seq: number): void {
-    const changes: [Change<Row>, RoomEvent<Events>][] = [];
-    for (const event of this.recordEvents.splice(0)) {
-      if (event.name === DEPLOY_EVENT) {
-        this.hasContradiction = false;
-        this.scheduleReload();
-        continue;
-      }
-      const change = this.convertEvent(event);
-      if (change === undefined) {
-        // A `table` that was never published may be this table's earlier name, so only the query knows the rows.
-        const isTableUnknown = this.options.table !== undefined && !this.wasTablePublished;
-        if (isTableUnknown && event.name === CHANGE_EVENT) this.scheduleReload();
-        continue;
-      }
-      const { key, row } = change;
-      const includedRow = row !== null && this.isIncluded(row) ? row : null;
-      if (change === event.data) this.checkChange(key, includedRow, row === null);
-      if (this.hasContradiction) this.scheduleReload();
-      this.stagedRows.set(encodeKey(key), includedRow);
-      changes.push([change, event]);
+    } catch (error) {
+      const rows = this.snapshot.committedResult;
+      return { ...this.snapshot, status: "failed", error, rows, isOptimistic: false };
     }
-    if (changes.length > 0 && !this.isFrozen) this.applyStagedRows(seq);
-    for (const [change, event] of changes) this.options.onChange?.(change, event);
   }
 
-  /** Reports a published change that contradicts `primaryKey` or the query. `row` is `null` unless it is included. */
-  private checkChange(key: unknown, row: Row | null, isRemoval: boolean): void {
-    if (this.hasContradiction || this.isFrozen) return;
-    const { table, query, filter } = this.options;
-    const encodedKey = encodeKey(key);
-    const hasAllRows = filter === undefined && this.boundary === undefined;
-    let cause: string;
-    if (!this.rows.matchesKey(key, row)) {
-      cause = "does not match primaryKey";
-    } else if (isRemoval && hasAllRows && !this.stagedRows.has(encodedKey) && !this.rows.getRow(encodedKey)) {
-      cause = `removes a row that ${query.name} did not return; check primaryKey, filter and limit`;
-    } else {
-      return;
+  private arrangeRows(result: readonly Row[], page: Page<Row>): readonly Row[] {
+    if (!Array.isArray(result))
+      throw new TypeError(`${this.options.query.name} must return an array of rows`);
+    let rows = this.rowsByResult.get(result);
+    if (rows === undefined) {
+      rows = this.sorter.sortRows(result, page.query.fieldTypes);
+      if (rows.length > this.maxRowCount) rows = rows.slice(0, this.maxRowCount);
+      this.rowsByResult.set(result, rows);
     }
-    this.hasContradiction = true;
-    const message = `the change of ${table} with the key ${encodedKey} ${cause}. The list now reloads at each change`;
-    this.client.runListener(() => Promise.reject(new TypeError(message)));
-  }
-
-  private convertEvent(event: RoomEvent<Events>): Change<Row> | undefined {
-    const published = event.name === CHANGE_EVENT ? (event.data as RowChange<Row>) : undefined;
-    if (published && published.table === this.options.table) return published;
-    return this.options.mapEvent?.(event, (key) => {
-      const staged = this.stagedRows.get(encodeKey(key));
-      return staged === undefined ? this.getRow(key) : (staged ?? undefined);
-    });
-  }
-
-  /** Applies all of a record's changes, or none if only the query knows their result. */
-  private applyStagedRows(seq: number): void {
-    let rowCount = this.rows.items.length;
-    for (const [encodedKey, row] of this.stagedRows) {
-      rowCount += Number(row !== null) - Number(this.rows.getRow(encodedKey) !== undefined);
-      if (row === null) continue;
-      this.rows.checkRow(row);
-      this.isFrozen ||= !this.rows.canOrderRow(row);
-    }
-    this.isFrozen ||= this.boundary !== undefined && rowCount < this.limit;
-    if (this.isFrozen) {
-      this.freezeTimer.start(MAX_LIVE_FREEZE_MS, () => this.markReloading());
-      this.joinRooms();
-      return;
-    }
-    for (const [encodedKey, row] of this.stagedRows) {
-      if (row === null) this.rows.removeRow(encodedKey);
-      else this.rows.upsertRow(row);
-    }
-    this.stagedRows.clear();
-    if (rowCount > this.limit) this.enforceLimit();
-    this.setState({ status: "live", seq });
-  }
-
-  private scheduleReload(): void {
-    this.markReloading();
-    if (this.reloadTimer.isRunning) return;
-    const { minMs, perRowMs, maxMs } = RELOAD_WINDOW;
-    const windowMs = Math.min(maxMs, minMs + perRowMs * this.rows.items.length);
-    this.reloadTimer.start(Math.random() * windowMs, () => this.joinRooms());
-  }
-
-  private isIncluded(row: Row): boolean {
-    const { boundary, rows } = this;
-    const canCompare = boundary !== undefined && !this.isFrozen && rows.canOrderRow(row);
-    const isPastBoundary = canCompare && rows.compareRows(rows.checkRow(row), boundary) > 0;
-    return !isPastBoundary && (this.options.filter?.(row) ?? true);
-  }
-
-  private enforceLimit(): void {
-    for (const row of this.rows.items.slice(this.limit)) this.rows.removeRow(this.rows.encodeRowKey(row));
-    this.boundary = this.rows.items[this.limit - 1];
-  }
-
-  private leaveRooms(): void {
-    this.leaveCurrent?.();
-    this.leavePending?.();
-    this.leaveCurrent = this.leavePending = undefined;
-    this.recordEvents = [];
-    this.reloadTimer.cancel();
-    this.freezeTimer.cancel();
-  }
-
-  private failWith(error: unknown): void {
-    this.leaveRooms();
-    this.setState({ status: "failed", seq: this.state.seq, error });
-  }
-
-  private setState(state: typeof this.state): void {
-    this.state = state;
-    this.snapshot = undefined;
-    if (this.isNotificationScheduled) return;
-    this.isNotificationScheduled = true;
-    Promise.resolve().then(() => {
-      this.isNotificationScheduled = false;
-      for (const listener of this.listeners) this.client.runListener(listener);
-    });
+    return rows;
   }
 }

@@ -1,8 +1,8 @@
 // The entry that Node resolves to. It adds file locks, and defaults to the `ws` package, since Node 20 has no WebSocket.
 
 import { WebSocket } from "ws";
-import { type ClientOptions, CurlewClient as PortableClient } from "./client.ts";
-import { overrideOptions } from "./options.ts";
+import { CurlewClient as PortableClient } from "./client.ts";
+import { type ClientOptions, overrideOptions } from "./options.ts";
 import { type ClientStorage, isKeyValueStorage, ClientStore as PortableStore } from "./store.ts";
 import { runExclusivelyOnMachine } from "./store-file-locks.ts";
 import { FileStorage, FileStore } from "./store-files.ts";

@@ -13,11 +13,13 @@ import {
   useState,
   useSyncExternalStore,
 } from "react";
-import type { CallOptions, ConnectionState, CurlewClient } from "./client.ts";
-import { encodeComparisonKey } from "./comparison-key.ts";
+import type { ConnectionState, CurlewClient } from "./client.ts";
+import { encodeCallKey, encodeComparisonKey } from "./comparison-key.ts";
 import { LiveList, type LiveListOptions, type LiveListSnapshot } from "./live-list.ts";
-import { overrideOptions } from "./options.ts";
-import type { AnyEvents, MutationCall, QueryCall } from "./typed.ts";
+import { LiveQuery } from "./live-query.ts";
+import type { LiveQuerySnapshot } from "./live-view.ts";
+import { type CallOptions, overrideOptions } from "./options.ts";
+import type { MutationCall, QueryCall } from "./typed.ts";
 
 const ClientContext = createContext<CurlewClient | undefined>(undefined);
 
@@ -47,41 +49,64 @@ function useLatest<Value>(value: Value): { readonly current: Value } {
   return reference;
 }
 
+export type LiveQueryState<Result> = LiveQuerySnapshot<Result> & {
+  /** The last committed result of the component's earlier calls, for showing while this one loads. */
+  readonly previousResult: Result | undefined;
+  reload(): void;
+};
+
+/** Watches `call` while the component is mounted. Calls are compared by value. */
+export function useLiveQuery<Result>(call: QueryCall<Result>): LiveQueryState<Result> {
+  const client = useClient();
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded call stands for `call`.
+  const query = useMemo(() => new LiveQuery(client, call), [client, encodeCallKey(call)]);
+  const snapshot = useSyncExternalStore(query.subscribe, query.getSnapshot, query.getSnapshot);
+  const lastLoaded = useRef<{ client: CurlewClient; result: Result }>(undefined);
+  // Another client may be another user's, so its result is not carried over.
+  // biome-ignore lint/correctness/useExhaustiveDependencies: the value is taken when `query` is replaced.
+  const previousResult = useMemo(
+    () => (lastLoaded.current?.client === client ? lastLoaded.current.result : undefined),
+    [query],
+  );
+  useEffect(() => {
+    if (snapshot.committedResult !== undefined)
+      lastLoaded.current = { client, result: snapshot.committedResult };
+  }, [client, snapshot]);
+  return useMemo(
+    () => ({ ...snapshot, previousResult, reload: query.reload }),
+    [snapshot, previousResult, query],
+  );
+}
+
 /**
  * Follows a live list while the component is mounted. The list is replaced when an option other than a
- * function changes by value, or an item of `dependencies` does: pass what `filter` or `compare` captures.
+ * function changes by value, or an item of `dependencies` does: pass what `compare` captures.
  */
-export function useLiveList<Row, Events = AnyEvents>(
-  options: LiveListOptions<Row, Events>,
+export function useLiveList<Row>(
+  options: LiveListOptions<Row>,
   dependencies: readonly unknown[] = [],
-): LiveListSnapshot<Row> & { reload(): void } {
+): LiveListSnapshot<Row> & { reload(): void; loadMore(): void } {
   const client = useClient();
   const latest = useLatest(options);
-  const { rooms, query, table, limit, primaryKey, orderBy, order } = options;
+  const { query, pageSize, limit, primaryKey, orderBy, order } = options;
+  const hasOnChange = options.onChange !== undefined;
   const optionsKey = encodeComparisonKey([
-    rooms,
-    query.name,
-    query.args,
-    table,
+    encodeCallKey(query),
+    pageSize,
     limit,
     primaryKey,
     orderBy,
     order,
+    hasOnChange,
   ]);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded options stand for `options`.
-  const list = useMemo(
-    () =>
-      new LiveList<Row, Events>(
-        client,
-        overrideOptions(options, {
-          onChange: (change, event) => latest.current.onChange?.(change, event),
-          onGap: (gap) => latest.current.onGap?.(gap),
-        }),
-      ),
-    [client, optionsKey, ...dependencies],
-  );
+  const list = useMemo(() => {
+    const onChange: LiveListOptions<Row>["onChange"] = (change, record) =>
+      latest.current.onChange?.(change, record);
+    return new LiveList(client, overrideOptions(options, hasOnChange ? { onChange } : {}));
+  }, [client, optionsKey, ...dependencies]);
   const snapshot = useSyncExternalStore(list.subscribe, list.getSnapshot, list.getSnapshot);
-  return useMemo(() => ({ ...snapshot, reload: list.reload }), [snapshot, list]);
+  return useMemo(() => ({ ...snapshot, reload: list.reload, loadMore: list.loadMore }), [snapshot, list]);
 }
 
 export type QueryState<Result> =
@@ -94,10 +119,7 @@ export function useQuery<Result>(call: QueryCall<Result>): QueryState<Result> & 
   const client = useClient();
   const [reloadCount, setReloadCount] = useState(0);
   // biome-ignore lint/correctness/useExhaustiveDependencies: the encoded call stands for `call`.
-  const request = useMemo(
-    () => ({ client, call }),
-    [client, encodeComparisonKey([call.name, call.args]), reloadCount],
-  );
+  const request = useMemo(() => ({ client, call }), [client, encodeCallKey(call), reloadCount]);
   const [answer, setAnswer] = useState<{ request: object; state: QueryState<Result> }>();
   useEffect(() => {
     let isCurrent = true;

@@ -2,6 +2,7 @@
 
 import { ACKNOWLEDGE_CALL, Acknowledgement } from "./acknowledgement.ts";
 import { Backoffs } from "./backoffs.ts";
+import { checkRequestSize } from "./calls.ts";
 import {
   type CurlewError,
   createSystemError,
@@ -11,14 +12,12 @@ import {
   refusesOnlyAttempt,
 } from "./errors.ts";
 import { MAX_TIMER_DELAY_MS, Timer } from "./platform.ts";
-import { type Call, type ClientFrame, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
+import { type Call, type ClientFrame, MAX_REQUESTS_PER_CONNECTION } from "./protocol.ts";
 import type { JoinOptions } from "./rooms.ts";
 import { SortedIds } from "./sorted-ids.ts";
 import type { MutationChanges } from "./store-slot.ts";
 import type { SavedMutation } from "./stored-value.ts";
 
-/** An upper bound on a frame's bytes apart from its names, rooms and arguments. */
-const FRAME_OVERHEAD_BYTES = 256;
 /** One of the connection's requests is reserved for the resume. */
 const WINDOW_SIZE = MAX_REQUESTS_PER_CONNECTION - 1;
 /** The most held mutations that a new one releases. A longer queue is a backlog, which each new call would resend. */
@@ -45,7 +44,8 @@ export interface Submission {
   byteCount: number;
   timeoutMs: number;
   canRetry: boolean;
-  resolve(result: unknown): void;
+  /** `seq` is that of a call's reply. */
+  resolve(result: unknown, seq?: number): void;
   reject(error: CurlewError): void;
 }
 
@@ -182,13 +182,7 @@ export class Requests {
   insertRequest(submission: Submission): Request {
     const { byteCount } = submission;
     const { maxPendingRequests, maxPendingBytes } = this.limits;
-    const frameBytes = byteCount + FRAME_OVERHEAD_BYTES;
-    if (frameBytes > MAX_REQUEST_BYTES) {
-      throw createSystemError(
-        "request_too_large",
-        `the request has ${frameBytes} bytes, and the limit is ${MAX_REQUEST_BYTES}`,
-      );
-    }
+    checkRequestSize(byteCount);
     if (this.pending.size >= maxPendingRequests || this.pendingBytes + byteCount > maxPendingBytes) {
       const limits = `maxPendingRequests is ${maxPendingRequests}, maxPendingBytes is ${maxPendingBytes}`;
       throw createSystemError("overloaded", `the client's queue is full (${limits})`);

@@ -1,14 +1,11 @@
-// Tells a page whether its live lists are current, and if not, since when.
+// Tells a page whether its live queries are current, and if not, since when.
 
 import type { CurlewClient } from "./client.ts";
 import { describeError } from "./errors.ts";
 import type { LiveListSnapshot } from "./live-list.ts";
-import { getMonotonicMs, Timer } from "./platform.ts";
+import { Timer } from "./platform.ts";
 
-/** The interval at which the connection is probed and failed lists are reloaded. */
-const PROBE_INTERVAL_MS = 1_000;
-/** A probe's answer follows the events that were sent before it, so a later one shows that they are as late. */
-const MAX_ANSWER_DELAY_MS = 1_500;
+const RELOAD_INTERVAL_MS = 1_000;
 
 export interface Staleness {
   /** The device's time at which the lists were last known to be live, or `undefined` if they never were. */
@@ -16,14 +13,14 @@ export interface Staleness {
   readonly reason: string;
 }
 
-/** The part of a `LiveList` that does not depend on its row type. */
+/** The part of a `LiveList` or `LiveQuery` that does not depend on its result's type. */
 export interface MonitoredList {
   subscribe(listener: () => void): () => void;
   getSnapshot(): Pick<LiveListSnapshot<unknown>, "status" | "error">;
   reload(): void;
 }
 
-/** It pings the node, and takes an answer as proof that the stream was current when that ping was sent. */
+/** It keeps the client's `DelayProbe` running, also in a hidden page and without a live query. */
 export class StalenessMonitor {
   /** One for each call of `watchList`, since several may have one list. */
   private readonly watches = new Set<{ list: MonitoredList }>();
@@ -31,11 +28,7 @@ export class StalenessMonitor {
   private readonly unsubscribeFromClient: () => void;
   private staleness: Staleness | undefined = { sinceMs: undefined, reason: "connecting" };
   private lastLiveMs: number | undefined;
-  /** Whether the stream may be delayed. Only a timely answer to a probe that is not `behind` ends that. */
-  private isBehind = false;
-  /** When each probe after the last answered one was sent, until the first is overdue. */
-  private probeTimesMs: number[] = [];
-  private readonly answerTimer = new Timer();
+  private readonly stopProbing: () => void;
   private isStopped = false;
 
   /** Calls `onChange` with the first state and at each change. Its argument is `undefined` while all is live. */
@@ -43,14 +36,14 @@ export class StalenessMonitor {
     private readonly client: CurlewClient,
     private readonly onChange: (staleness: Staleness | undefined) => void,
   ) {
-    this.unsubscribeFromClient = client.onStateChange(({ status }) => {
-      // The next connection starts with the events that were missed.
-      this.isBehind ||= status === "reconnecting";
+    this.unsubscribeFromClient = client.onStateChange(() => this.updateStaleness());
+    const onProbe = (sentWallMs?: number) => {
       this.updateStaleness();
-      if (status === "connected" && (this.isBehind || this.probeTimesMs.length > 0)) this.sendProbe();
-    });
+      if (this.staleness === undefined) this.lastLiveMs = sentWallMs;
+    };
+    this.stopProbing = client.delayProbe.addObserver({ needsProbe: () => true, onProbe }, 0);
+    this.timer.start(0, () => this.reloadFailedLists());
     client.runListener(() => onChange(this.staleness));
-    this.timer.start(0, () => this.runProbe());
   }
 
   /** Subscribes to `list`, and reloads it after a failure, until the returned function is called. */
@@ -74,42 +67,15 @@ export class StalenessMonitor {
   stop(): void {
     this.isStopped = true;
     this.timer.cancel();
-    this.answerTimer.cancel();
+    this.stopProbing();
     this.unsubscribeFromClient();
   }
 
-  private runProbe(): void {
-    this.timer.start(PROBE_INTERVAL_MS, () => this.runProbe());
+  private reloadFailedLists(): void {
+    this.timer.start(RELOAD_INTERVAL_MS, () => this.reloadFailedLists());
     this.updateStaleness();
     if (this.isStopped) return;
     for (const { list } of this.watches) if (list.getSnapshot().status === "failed") list.reload();
-    this.sendProbe();
-  }
-
-  private sendProbe(): void {
-    if (this.isStopped || this.client.state.status !== "connected") return;
-    const [sentMs, sentWallMs] = [getMonotonicMs(), Date.now()];
-    this.probeTimesMs.push(sentMs);
-    this.armAnswerTimer();
-    this.client.probeConnection((isBehind) => {
-      if (this.isStopped) return;
-      this.probeTimesMs = this.probeTimesMs.filter((timeMs) => timeMs > sentMs);
-      this.armAnswerTimer();
-      this.isBehind = isBehind || getMonotonicMs() - sentMs >= MAX_ANSWER_DELAY_MS;
-      this.updateStaleness();
-      if (this.staleness === undefined) this.lastLiveMs = sentWallMs;
-    });
-  }
-
-  private armAnswerTimer(): void {
-    const [firstSentMs] = this.probeTimesMs;
-    this.answerTimer.cancel();
-    if (firstSentMs === undefined) return;
-    this.answerTimer.start(firstSentMs + MAX_ANSWER_DELAY_MS - getMonotonicMs(), () => {
-      this.probeTimesMs = [];
-      this.isBehind = true;
-      this.updateStaleness();
-    });
   }
 
   /** Returns why the lists are not live, or `undefined` if they are. */
@@ -118,7 +84,7 @@ export class StalenessMonitor {
     if (state.status === "closed") return describeError(state.error);
     if (state.status === "reconnecting") return state.reason;
     if (state.status === "connecting") return "connecting";
-    if (this.isBehind) return "catching up";
+    if (this.client.delayProbe.isBehind) return "catching up";
     const snapshots = [...this.watches].map(({ list }) => list.getSnapshot());
     const failed = snapshots.find(({ status }) => status === "failed");
     if (failed) return describeError(failed.error);

@@ -1,7 +1,14 @@
 // Checked by `npm run typecheck` only: types flow from generated functions, and wrong code fails to compile.
 
 import { expectTypeOf } from "vitest";
-import type { CurlewClient, MutationCall, QueryCall, RoomAddress } from "../src/index.ts";
+import {
+  type CurlewClient,
+  LiveQuery,
+  type MutationCall,
+  type QueryCall,
+  type RoomAddress,
+} from "../src/index.ts";
+import { useLiveList, useLiveQuery } from "../src/react.ts";
 
 interface Job {
   id: number;
@@ -29,3 +36,13 @@ client.join([zone(1), zone(2)], {
   },
 });
 client.join("zone:1", { onEvent: ({ name }) => expectTypeOf(name).toEqualTypeOf<string>() });
+
+// @ts-expect-error A mutation cannot be watched.
+new LiveQuery(client, acceptJob({ jobId: 1 }));
+
+export function useCheckedTypes(): void {
+  const jobs = useLiveQuery(listJobs({ zone: 1 }));
+  if (jobs.status === "live") expectTypeOf(jobs.result).toEqualTypeOf<Job[]>();
+  expectTypeOf(jobs.previousResult).toEqualTypeOf<Job[] | undefined>();
+  expectTypeOf(useLiveList({ query: listJobs({ zone: 1 }) }).rows).toEqualTypeOf<readonly Job[]>();
+}

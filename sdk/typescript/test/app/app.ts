@@ -38,3 +38,11 @@ export const listAllOrders = query({
   access: ["writer"],
   handler: (ctx) => ctx.db.scan(orders, { index: "byTitle", order: "desc" }),
 });
+
+export const countOrders = query({ access: ["writer"], handler: (ctx) => ctx.db.count(orders) });
+
+export const listOrdersAfter = query({
+  args: { id: t.bigint() },
+  access: ["writer"],
+  handler: (ctx, { id }) => ctx.db.scan(orders, { from: Number(id) + 1 }),
+});

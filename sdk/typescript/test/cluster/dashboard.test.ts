@@ -1,8 +1,11 @@
 // The demo's dashboard in real Chromium.
 // `DASHBOARD_SCREENSHOT` names a file to save the page's last state to.
 
-import type { Page } from "playwright-core";
+import type { Page, WebSocketRoute } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { jsonCodec } from "../../src/codec.ts";
+import { FrameAssembler } from "../../src/frame-assembler.ts";
+import type { ServerFrame } from "../../src/protocol.ts";
 import { launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { LocalCluster, runCurlew, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
@@ -112,30 +115,34 @@ test("the board says that it is not live while its messages keep arriving late",
   expect(pageErrors).toEqual([]);
 });
 
-test("a gap notice reloads the board, and stored markup is shown as text", async () => {
+/** Forwards the node's frames whole, after `editFrame` has changed them. */
+function editFrames(socket: WebSocketRoute, editFrame: (frame: ServerFrame) => void): void {
+  const assembler = new FrameAssembler(jsonCodec);
+  socket.connectToServer().onMessage((message) => {
+    const frame = assembler.decodeMessage(message);
+    if (frame.parts) return;
+    editFrame(frame);
+    socket.send(JSON.stringify(frame));
+  });
+}
+
+test("a gap notice reloads the feed, and stored markup is shown as text", async () => {
   const markup = "<img src=x>";
-  let injectGap: (() => void) | undefined;
-  let hasGap = false;
+  let [injectsGap, joinCount] = [false, 0];
   const { page, pageErrors } = await openDashboard((page) =>
-    page.routeWebSocket(/\/v1\/ws$/, (socket) => {
-      socket.connectToServer().onMessage((message) => {
-        const frame = JSON.parse(message as string);
-        const rows = frame.joined?.result ?? [];
-        if (rows[0]?.headingDegrees !== undefined) {
-          for (const driver of hasGap ? rows : []) driver.name = markup;
-          const gap = {
-            rooms: [`zone:${rows[0].zone}`],
-            reason: "history_expired",
-            seq: frame.joined.seq,
-          };
-          injectGap = () => socket.send(JSON.stringify({ gap }));
-        }
-        socket.send(JSON.stringify(frame));
-      });
-    }),
+    page.routeWebSocket(/\/v1\/ws$/, (socket) =>
+      editFrames(socket, ({ results, joined, events }) => {
+        for (const row of (results?.updates ?? []).flatMap(({ result = [] }) => result as object[]))
+          if ("headingDegrees" in row) Object.assign(row, { name: markup });
+        if (joined?.result) [injectsGap, joinCount] = [false, joinCount + 1];
+        if (injectsGap && events)
+          socket.send(JSON.stringify({ gap: { rooms: [events.room], reason: "history_expired", seq: 1 } }));
+      }),
+    ),
   );
-  hasGap = true;
-  injectGap?.();
+  [injectsGap, joinCount] = [true, 0];
+  await page.getByText("events were missed").waitFor();
+  await expect.poll(() => joinCount, WAIT_OPTIONS).toBeGreaterThan(0);
   await expect.poll(() => page.locator("#feed li strong").first().innerText(), WAIT_OPTIONS).toBe(markup);
   await waitForAssignments(page, 2);
   expect(await page.locator("img").count()).toBe(0);
@@ -144,21 +151,17 @@ test("a gap notice reloads the board, and stored markup is shown as text", async
 
 test("the feed is emptied when a reload finds no zones", async () => {
   let hasZones = true;
+  const sockets: WebSocketRoute[] = [];
   const { page } = await openDashboard((page) =>
     page.routeWebSocket(/\/v1\/ws$/, (socket) => {
-      // Each connection gets the notice, because the page can leave one before it has read it.
-      let hasSentGap = false;
-      socket.connectToServer().onMessage((message) => {
-        const frame = JSON.parse(message as string);
-        if (!hasZones && frame.joined?.result) frame.joined.result = [];
-        socket.send(JSON.stringify(frame));
-        if (hasZones || hasSentGap || !frame.events) return;
-        hasSentGap = true;
-        socket.send(JSON.stringify({ gap: { rooms: ["zoneList"], reason: "history_expired", seq: 1 } }));
+      sockets.push(socket);
+      editFrames(socket, ({ results }) => {
+        for (const update of results?.updates ?? []) if (!hasZones && update.result) update.result = [];
       });
     }),
   );
   hasZones = false;
+  await Promise.all(sockets.map((socket) => socket.close()));
   await pollTexts(page, "#feed li").toEqual([]);
 });
 

@@ -55,11 +55,10 @@ const CASES: { name: string; edits: [string | RegExp, string][]; error?: string 
       [/orders#/g, "sales#"],
       ['"id",', '"id", renamedFrom: "orders#",'],
     ],
-    error: "publishes no table",
   },
-  { name: "dropped table", edits: [[/orders#/g, "other#"]], error: "publishes no table" },
-  { name: "removed publish", edits: [[/publish: .* \}/g, "}"]], error: "publishes no table" },
-  { name: "renamed room", edits: [[/shop#/g, "store#"]], error: "no room named" },
+  { name: "dropped table", edits: [[/orders#/g, "other#"]] },
+  { name: "removed publish", edits: [[/publish: .* \}/g, "}"]] },
+  { name: "renamed room", edits: [[/shop#/g, "store#"]] },
   { name: "renamed query", edits: [["list#", "find#"]], error: "list10" },
 ];
 
@@ -97,7 +96,7 @@ test("after a deploy each list equals its query or has failed, and plain listene
   await Promise.all(CASES.flatMap((_, index) => [1, 2, 3].map((id) => client.mutate(`add${index}`, { id }))));
   const lists = [client, offlineClient].flatMap((listClient) =>
     CASES.map((testCase, index) => {
-      const options = { rooms: `shop${index}`, query: { name: `list${index}` }, table: `orders${index}` };
+      const options = { query: { name: `list${index}` } };
       const list = new LiveList<{ price: number }>(listClient, { ...options, orderBy: ["price"] });
       list.subscribe(() => {});
       return { ...testCase, index, list };

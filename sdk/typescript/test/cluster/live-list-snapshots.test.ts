@@ -57,7 +57,7 @@ async function startListCluster(nodeCount: number) {
   return { ...devCluster, createClient };
 }
 
-/** Returns sockets that dispatch each message in its own task, as browsers do, and may fail inside a record. */
+/** Returns sockets that dispatch each message in its own task, as browsers do, and may fail after a result. */
 function createFailingSocketClass(shouldFail: () => boolean) {
   return class extends WebSocket {
     private hasFailed = false;
@@ -70,22 +70,21 @@ function createFailingSocketClass(shouldFail: () => boolean) {
       if (name !== "message") return super.emit(name, ...values);
       if (this.hasFailed) return false;
       super.emit(name, ...values);
-      this.hasFailed = Buffer.from(values[0] as Buffer).includes("partial") && shouldFail();
+      this.hasFailed = Buffer.from(values[0] as Buffer).includes("results") && shouldFail();
       if (this.hasFailed) this.terminate();
       return true;
     }
   };
 }
 
-function openLists(client: CurlewClient) {
-  return (Object.keys(VALUES) as (keyof typeof VALUES)[]).flatMap((field) =>
+/** Appends to `views` the live snapshots of all of the lists that each call of a listener sees. */
+function openLists(client: CurlewClient, views: [name: string, snapshot: LiveListSnapshot<Item>][][]) {
+  const lists = (Object.keys(VALUES) as (keyof typeof VALUES)[]).flatMap((field) =>
     [false, true].map((isTop) => {
       const snapshots = new Set<LiveListSnapshot<Item>>();
       const recordSnapshot = () => snapshots.add(list.getSnapshot());
       const list: LiveList<Item> = new LiveList<Item>(client, {
-        rooms: createRange(0, isTop ? 2 : 3).map((id) => `shelf:${id}`),
         query: { name: "listItems", args: { field, isTop } },
-        table: "items",
         primaryKey: ["id", "part"],
         orderBy: [field],
         ...(isTop ? { order: "desc", limit: 3 } : {}),
@@ -95,10 +94,18 @@ function openLists(client: CurlewClient) {
       return { name: `${field} ${isTop}`, list, isTop, snapshots };
     }),
   );
+  const recordView = () =>
+    views.push(
+      lists.flatMap(({ name, list }) =>
+        list.getSnapshot().status === "live" ? [[name, list.getSnapshot()]] : [],
+      ),
+    );
+  for (const { list } of lists) list.subscribe(recordView);
+  return lists;
 }
 
 test("every snapshot equals its query, under writes, deploys, access changes, reconnects and failovers", async () => {
-  const { cluster, createClient, deployApp } = await startListCluster(3);
+  const { cluster, createClient, deployApp } = await startListCluster(5);
   const sourceDirectory = await mkdtemp(join(tmpdir(), "curlew-lists-"));
   onTestFinished(() => rm(sourceDirectory, { recursive: true }));
   await cp(join(APP_DIRECTORY, "app.ts"), join(sourceDirectory, "app.ts"));
@@ -129,7 +136,8 @@ test("every snapshot equals its query, under writes, deploys, access changes, re
   const listClients = [{}, { codec: msgpackCodec }].map((options) =>
     createClient({ ...options, WebSocket: FailingSocket }),
   );
-  const lists = listClients.flatMap(openLists);
+  const views: Parameters<typeof openLists>[1] = [];
+  const lists = listClients.flatMap((client) => openLists(client, views));
 
   let revision = 0;
   const drawKey = () => ({ id: drawItem(BIGINTS), part: drawItem(BYTES.slice(3, 6)) });
@@ -155,15 +163,14 @@ test("every snapshot equals its query, under writes, deploys, access changes, re
     }
   };
 
-  /** Only the lists of all shelves are in the room of shelf 2, and the others must stay as they are. */
+  /** Only the lists of all shelves need access to shelf 2, and the others must stay as they are. */
   const withdrawAndRestoreAccess = async () => {
     const affectedLists = lists.filter(({ isTop }) => !isTop).map(({ list }) => list);
     await writer.mutate("setShelfClosed", { id: 2, isClosed: true });
     const failure = { status: "failed", error: { code: "access_denied" } };
     for (const list of affectedLists)
       await expect.poll(list.getSnapshot, WAIT_OPTIONS).toMatchObject(failure);
-    // Each client restores it, because a join is only sure to read its own client's writes.
-    for (const client of listClients) await client.mutate("setShelfClosed", { id: 2, isClosed: false });
+    await writer.mutate("setShelfClosed", { id: 2, isClosed: false });
     for (const list of affectedLists) list.reload();
   };
 
@@ -174,7 +181,7 @@ test("every snapshot equals its query, under writes, deploys, access changes, re
       await writeFile(join(sourceDirectory, "version.ts"), `export const VERSION = ${round / 3};`);
       actions.push(deployApp(sourceDirectory), writeItems().then(writeItems));
     }
-    if (round === 4 || round === 9) cluster.killNode((await cluster.waitForLeader(3)).name);
+    if (round === 4 || round === 9) cluster.killNode((await cluster.waitForLeader(5)).name);
     if (round === 5 || round === 9) actions.push(withdrawAndRestoreAccess());
     await Promise.all(actions);
     await waitForLists();
@@ -187,9 +194,15 @@ test("every snapshot equals its query, under writes, deploys, access changes, re
     for (const { rows, seq } of snapshots)
       expect(describeRows(rows), `${name} at record ${seq}`).toEqual(getExpectedRows(name, seq));
   }
+  for (const view of views) {
+    const seq = Math.max(...view.map(([, snapshot]) => snapshot.seq));
+    expect(JSON.stringify(view.map(([, { rows }]) => describeRows(rows))), `all lists at record ${seq}`).toBe(
+      JSON.stringify(view.map(([name]) => getExpectedRows(name, seq))),
+    );
+  }
 });
 
-test("a row that moves between a list's rooms is in every snapshot that Chromium shows", async () => {
+test("a row that moves between shelves is in every snapshot that Chromium shows", async () => {
   const { cluster, createClient } = await startListCluster(1);
   const writer = createClient();
   const values = Object.entries(VALUES).map(([field, choices]) => [field, choices[0]]);
@@ -215,9 +228,7 @@ test("a list with the JSON codec orders bigint keys as numbers", async () => {
   const rows = [8n, 9n, 10n, 11n].map((id) => ({ ...values, id, part: BYTES[0], shelf: 0, revision: 1 }));
   await client.mutate("writeItems", { upserts: rows.slice(0, 2), deletes: [] });
   const list = new LiveList<Item>(client, {
-    rooms: ["shelf:0", "shelf:1"],
     query: { name: "listItems", args: { field: "id", isTop: true } },
-    table: "items",
     primaryKey: ["id", "part"],
     orderBy: ["id"],
     order: "desc",

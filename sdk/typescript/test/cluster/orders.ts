@@ -16,6 +16,7 @@ export const listOrders = (args: { shop: number; limit?: number }): QueryCall<Or
   args,
 });
 export const listAllOrders = (): QueryCall<Order[]> => ({ name: "listAllOrders" });
+export const countOrders = (): QueryCall<number> => ({ name: "countOrders" });
 export const saveOrder = (args: Order): MutationCall<null> => ({ kind: "mutation", name: "saveOrder", args });
 
 export async function startOrderCluster(nodeCount: number) {
@@ -24,5 +25,5 @@ export async function startOrderCluster(nodeCount: number) {
   onTestFinished(stop);
   const client = new CurlewClient({ urls, token: mintToken, timeoutMs: WAIT_OPTIONS.timeout });
   onTestFinished(() => client.close());
-  return { cluster, client };
+  return { cluster, client, mintToken };
 }

@@ -14,7 +14,7 @@ afterEach(cleanup);
 
 function Shop({ shop }: { shop: number }) {
   const query = listOrders({ shop });
-  const list = useLiveList({ rooms: `shop:${shop}`, query, table: "orders", orderBy: ["title"] });
+  const list = useLiveList({ query, orderBy: ["title"] });
   const loaded = useQuery(query);
   const { mutate, isPending, error } = useMutation();
   const joinTitles = (orders: readonly Order[] = []) => orders.map((order) => order.title).join();
@@ -31,9 +31,9 @@ function Shop({ shop }: { shop: number }) {
   );
 }
 
-function Orders({ rooms }: { rooms: string }) {
-  useLiveList<Order>({ rooms, query: { name: "listOrders", args: { shop: 1n } }, table: "orders" });
-  return null;
+function Orders({ limit }: { limit: number }) {
+  const { rows } = useLiveList<Order>({ query: { name: "listOrdersAfter", args: { id: 0n } }, limit });
+  return `${rows.length} rows`;
 }
 
 function QueryStatus({ shop }: { shop: number | null }) {
@@ -46,14 +46,13 @@ async function waitForTexts(...texts: string[]): Promise<void> {
 
 test("a list whose query has a bigint argument follows its other options", async () => {
   const { client } = await startOrderCluster(1);
-  const join = vi.spyOn(client, "join");
-  const createPage = (rooms: string) =>
-    createElement(CurlewProvider, { client }, createElement(Orders, { rooms }));
-  const listJoinedRooms = () => join.mock.calls.flatMap(([rooms]) => rooms);
-  const { rerender } = render(createPage("shop:1"));
-  await vi.waitFor(() => expect(listJoinedRooms()).toContain("shop:1"), WAIT_OPTIONS);
-  rerender(createPage("shop:2"));
-  await vi.waitFor(() => expect(listJoinedRooms()).toContain("shop:2"), WAIT_OPTIONS);
+  for (const id of [1, 2]) await client.mutate(saveOrder({ id, shop: 1, title: "" }));
+  const createPage = (limit: number) =>
+    createElement(CurlewProvider, { client }, createElement(Orders, { limit }));
+  const { rerender } = render(createPage(1));
+  await waitForTexts("1 rows");
+  rerender(createPage(2));
+  await waitForTexts("2 rows");
 });
 
 test("a query runs again when an argument changes from null to NaN", async () => {
@@ -75,13 +74,13 @@ test("a component follows its list, its props, its mutations and the connection"
   screen.getByText("list loading []");
   await waitForTexts("connection connected", "list live [first]", "query loaded [first]");
 
-  const join = vi.spyOn(client, "join");
+  const subscribeToCall = vi.spyOn(client.liveStore, "subscribeToCall");
   fireEvent.click(screen.getByText("add"));
   screen.getByText("mutation pending");
   await waitForTexts("mutation idle", "list live [added,first]", "query loaded [first]");
   fireEvent.click(screen.getByText("reload"));
   await waitForTexts("query loaded [added,first]");
-  expect(join).not.toHaveBeenCalled();
+  expect(subscribeToCall).not.toHaveBeenCalled();
 
   rerender(createPage(2));
   screen.getByText("list loading []");

@@ -1,16 +1,10 @@
-// @vitest-environment happy-dom
 // Options that are class instances keep their inherited methods, their getters and their `this`.
 
-import { act, cleanup, renderHook } from "@testing-library/react";
-import { createElement } from "react";
-import { afterEach, expect, test, vi } from "vitest";
+import { expect, test, vi } from "vitest";
 import { ClientStore } from "../../src/index.ts";
 import { CurlewClient } from "../../src/node.ts";
-import { CurlewProvider, useLiveList } from "../../src/react.ts";
 import { createPosition, FakeSocket, Harness, settleCall } from "./harness.ts";
 import { startClient, TestStorage } from "./saved-state.ts";
-
-afterEach(cleanup);
 
 class CallRecorder {
   readonly #calls: string[] = [];
@@ -77,40 +71,4 @@ test("the Node client calls token and onListenerError as methods", async () => {
   client.close();
   await vi.advanceTimersByTimeAsync(10);
   expect(options.calls).toEqual(["token", "onListenerError"]);
-});
-
-test("useLiveList calls an inherited filter and compares the values of getters", async () => {
-  class Options {
-    readonly #shop: number;
-    readonly query = { name: "listOrders" };
-    readonly table = "orders";
-    constructor(shop: number) {
-      this.#shop = shop;
-    }
-    get rooms(): string {
-      return `shop:${this.#shop}`;
-    }
-    filter(row: { shop: number }): boolean {
-      return row.shop === this.#shop;
-    }
-  }
-  const harness = new Harness();
-  const socket = await harness.acceptConnection();
-  const { result, rerender } = renderHook((shop: number) => useLiveList(new Options(shop)), {
-    initialProps: 1,
-    wrapper: ({ children }) => createElement(CurlewProvider, { client: harness.client }, children),
-  });
-  await act(async () => {
-    await vi.advanceTimersByTimeAsync(10);
-    socket.deliverFrame({ joined: { id: 1, result: [], ...createPosition(1) } });
-    for (const id of [1, 2]) {
-      const change = { table: "orders", key: id, row: { id, shop: id } };
-      socket.deliverFrame({ events: { room: "shop:1", items: [[id + 1, 0, "$change", change]] } });
-    }
-    await vi.advanceTimersByTimeAsync(10);
-  });
-  expect(result.current.rows).toEqual([{ id: 1, shop: 1 }]);
-  rerender(2);
-  await act(() => vi.advanceTimersByTimeAsync(10));
-  expect(socket.takeFrames("join").map(({ rooms }) => rooms[0])).toEqual(["shop:1", "shop:2"]);
 });

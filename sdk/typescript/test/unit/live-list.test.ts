@@ -1,243 +1,174 @@
-// What a live list does with gaps, failures and its last listener.
+// What a live list adds to its live query: order, lookup by key, changes and paging.
 
-import { expect, onTestFinished, test, vi } from "vitest";
-import { LiveList, type LiveListOptions } from "../../src/index.ts";
-import type { ServerFrame } from "../../src/protocol.ts";
-import { CLUSTER_TIME_MS, createPosition, type FakeSocket, Harness } from "./harness.ts";
+import { expect, test, vi } from "vitest";
+import { LiveList, type LiveListOptions, type QueryCall } from "../../src/index.ts";
+import { LAST_MUTATION_ID_QUERY } from "../../src/protocol.ts";
+import { createRandom, createRange } from "../cluster/local-cluster.ts";
+import { LiveHarness, trackOutcome } from "./live-harness.ts";
 
 interface Row {
-  id: number;
-  isOpen?: boolean;
+  id: number | string;
+  title?: string;
 }
 
-function deliverKeyedChange(
-  socket: FakeSocket,
-  seq: number,
-  key: unknown,
-  row: Row | null,
-  table = "jobs",
-): void {
-  socket.deliverFrame({ events: { room: "a", items: [[seq, 0, "$change", { table, key, row }]] } });
-}
+const QUERY: QueryCall<Row[]> = { name: "list", args: { zone: 1 } };
+const createRows = (...ids: Row["id"][]): Row[] => ids.map((id) => ({ id }));
 
 async function openList(options: Partial<LiveListOptions<Row>> = {}) {
-  const onListenerError = vi.fn();
-  const harness = new Harness({ onListenerError });
-  const socket = await harness.acceptConnection();
-  const list = new LiveList<Row>(harness.client, {
-    rooms: "a",
-    query: { name: "list" },
-    table: "jobs",
-    ...options,
+  const harness = await LiveHarness.connect();
+  const list = new LiveList(harness.client, { query: QUERY, ...options });
+  /** The status and the ids that each call of the listener saw. */
+  const log: string[] = [];
+  const unsubscribe = list.subscribe(() => {
+    const { status, rows } = list.getSnapshot();
+    log.push(`${status} ${rows.map((row) => row.id)}`);
   });
-  const listener = vi.fn();
-  const unsubscribe = list.subscribe(listener);
-  const answerJoin = async (seq: number, result: unknown) => {
-    const [join, ...others] = socket.takeFrames("join");
-    expect(others).toEqual([]);
-    socket.deliverFrame({ joined: { id: join?.id ?? 0, result, ...createPosition(seq) } });
-    await vi.advanceTimersByTimeAsync(0);
-  };
-  const deliverChange = (seq: number, row: Row, table = "jobs") =>
-    deliverKeyedChange(socket, seq, row.id, row, table);
-  return { harness, socket, list, listener, onListenerError, unsubscribe, answerJoin, deliverChange };
+  return { harness, list, log, unsubscribe };
 }
 
-test("gaps cause one reload, after which each change applies once", async () => {
+test("the rows are the query's, in its order, whatever the removed options say", async () => {
+  const removedOptions = {
+    rooms: "a",
+    table: "jobs",
+    filter: () => false,
+    mapEvent: vi.fn(),
+    onGap: vi.fn(),
+  };
+  const { harness, log } = await openList(removedOptions as object);
+  harness.deliverResults(1, { list: createRows(3, 1, 1, 2) });
+  expect([log, harness.socket.takeFrames("join")]).toEqual([["live 3,1,1,2"], []]);
+});
+
+test("orderBy, order and limit arrange the rows as an index would", async () => {
+  const { harness, list, log } = await openList({ orderBy: ["title"], order: "desc", limit: 3 });
+  const titles = { 8: "a", 9: "\uffee", 10: "\uffee", 11: "😀" };
+  const result = Object.entries(titles).map(([id, title]) => ({ id, title }));
+  harness.deliverUpdates(1, { list: { result, fieldTypes: { id: "bigint" } } });
+  const { rows } = list.getSnapshot();
+  harness.markBehind("list");
+  expect(log).toEqual(["live 11,10,9", "reloading 11,10,9"]);
+  expect(list.getSnapshot().rows).toBe(rows);
+});
+
+test.each([
+  [{}, 7, "list must return an array of rows"],
+  [{ orderBy: ["title"] as const }, createRows(1), "a row has no field title"],
+])("a list with %j fails while the result is %j", async (options, result, message) => {
+  const { harness, list } = await openList(options);
+  harness.deliverResults(1, { list: result });
+  expect(list.getSnapshot()).toMatchObject({
+    status: "failed",
+    rows: [],
+    error: { message: expect.stringContaining(message) },
+  });
+  harness.deliverResults(2, { list: [] });
+  expect(list.getSnapshot().status).toBe("live");
+});
+
+test("a refusal fails the list, reload retries, and a list without a listener is not live", async () => {
+  const { harness, list, log, unsubscribe } = await openList();
+  harness.refuseWatch("list", "access_denied");
+  expect(list.getSnapshot().error).toMatchObject({ code: "access_denied" });
+  list.reload();
+  harness.deliverResults(1, { list: createRows(1) });
+  unsubscribe();
+  expect(log).toEqual(["failed ", "loading ", "live 1"]);
+  expect(list.getSnapshot()).toMatchObject({ status: "reloading", rows: createRows(1) });
+});
+
+test("onChange and getRow follow each changed row once, also across a reconnect", async () => {
   const onChange = vi.fn();
-  const { socket, list, unsubscribe, answerJoin, deliverChange } = await openList({ onChange });
-  await answerJoin(1, [{ id: 1 }]);
-  for (const seq of [5, 6]) socket.deliverFrame({ gap: { rooms: ["a"], reason: "history_expired", seq } });
-  expect(list.getSnapshot()).toMatchObject({ status: "reloading", rows: [{ id: 1 }] });
-  await answerJoin(7, [{ id: 3 }]);
-  deliverChange(8, { id: 2 });
-  expect(list.getSnapshot()).toEqual({ status: "live", seq: 8, rows: [{ id: 2 }, { id: 3 }] });
-  expect(onChange).toHaveBeenCalledOnce();
-  expect(socket.takeFrames("leave")).toEqual([]);
-  unsubscribe();
-  await vi.advanceTimersByTimeAsync(0);
-  expect(socket.takeFrames("leave")).toEqual([{ rooms: ["a", "$deploys:jobs"] }]);
+  const { harness, list } = await openList({ onChange });
+  harness.deliverResults(1, { list: createRows(1, 2, 3) });
+  expect([list.getRow(1), onChange.mock.calls]).toEqual([{ id: 1 }, []]);
+  await harness.acceptConnection();
+  const changedRow = { id: 2, title: "a" };
+  harness.deliverResults(2, { list: [{ id: 3 }, changedRow, { id: 4 }] });
+  expect(onChange.mock.calls).toEqual([
+    [{ key: 1, row: null }, { seq: 2 }],
+    [{ key: 2, row: changedRow }, { seq: 2 }],
+    [{ key: 4, row: { id: 4 } }, { seq: 2 }],
+  ]);
+  expect([1, 2, 3].map(list.getRow)).toEqual([undefined, changedRow, { id: 3 }]);
 });
 
-test("filter removes rows, other tables are ignored, and changes share a notification", async () => {
-  const { list, listener, answerJoin, deliverChange } = await openList({
-    filter: (row) => row.isOpen === true,
-  });
-  await answerJoin(1, [{ id: 1, isOpen: true }]);
-  const before = list.getSnapshot();
-  listener.mockClear();
-  deliverChange(2, { id: 5, isOpen: true }, "drivers");
-  expect(list.getSnapshot()).toBe(before);
-  deliverChange(3, { id: 1, isOpen: false });
-  deliverChange(4, { id: 2, isOpen: true });
-  await vi.advanceTimersByTimeAsync(0);
-  expect(list.getSnapshot().rows).toEqual([{ id: 2, isOpen: true }]);
-  expect(before.rows).toEqual([{ id: 1, isOpen: true }]);
-  expect(listener).toHaveBeenCalledOnce();
-});
-
-test("a refused join or a row without its key fails the list, and reload retries", async () => {
-  const { socket, list, answerJoin } = await openList();
-  socket.refuseRequest(socket.takeFrames("join")[0]?.id ?? 0, "access_denied");
-  await vi.advanceTimersByTimeAsync(0);
-  expect(list.getSnapshot()).toMatchObject({ status: "failed", error: { code: "access_denied" } });
-  list.reload();
-  await answerJoin(1, [{ name: "x" }]);
-  expect(String(list.getSnapshot().error)).toContain("no field id");
-  list.reload();
-  await answerJoin(2, []);
-  expect(list.getSnapshot()).toEqual({ status: "live", seq: 2, rows: [] });
-});
-
-test("a record that spans frames and a reconnect is applied whole", async () => {
-  const snapshots: unknown[] = [];
-  const { harness, socket, list, answerJoin } = await openList({
-    onChange: () => snapshots.push(list.getSnapshot().rows),
-  });
-  await answerJoin(1, [{ id: 1 }]);
-  const createFrame = (index: number, key: number, row: Row | null): ServerFrame => ({
-    events: { room: "a", items: [[2, index, "$change", { table: "jobs", key, row }]], partial: true },
-  });
-  socket.deliverFrame(createFrame(0, 1, null));
-  socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
-  const nextSocket = await harness.acceptConnection();
-  const [resume] = nextSocket.takeFrames("resume");
-  expect(resume?.cursor).toBe("cursor-1");
-  nextSocket.deliverFrame({ joined: { id: resume?.id ?? 0, ...createPosition(1) } });
-  nextSocket.deliverFrame(createFrame(0, 1, null));
-  nextSocket.deliverFrame(createFrame(1, 2, { id: 2 }));
-  expect(list.getSnapshot()).toEqual({ status: "live", seq: 1, rows: [{ id: 1 }] });
-  nextSocket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, ...createPosition(2) } });
-  expect(list.getSnapshot()).toEqual({ status: "live", seq: 2, rows: [{ id: 2 }] });
-  expect(snapshots).toEqual([[{ id: 2 }], [{ id: 2 }]]);
-});
-
-test("rows do not change between a gap and the reload", async () => {
-  const { socket, list, answerJoin, deliverChange } = await openList();
-  await answerJoin(1, [{ id: 1 }]);
-  socket.deliverFrame({ gap: { rooms: ["a"], reason: "history_expired", seq: 5 } });
-  deliverChange(6, { id: 2 });
-  expect(list.getSnapshot()).toEqual({ status: "reloading", seq: 1, rows: [{ id: 1 }] });
-});
-
-test.each([
-  [1, 252],
-  [100, 500],
-  [5_000, 2_500],
-])("after two deploys, a list of %i rows reloads once, on average %i ms later", async (rowCount, delayMs) => {
-  const random = vi.spyOn(Math, "random").mockReturnValue(0.5);
-  onTestFinished(() => random.mockRestore());
-  const { socket, list, answerJoin } = await openList();
-  await answerJoin(
-    1,
-    Array.from({ length: rowCount }, (_, id) => ({ id })),
+test("loadMore raises the limit, and keeps the old rows and their identity", async () => {
+  const { harness, list, log } = await openList({ pageSize: 2 });
+  harness.deliverResults(1, { list: createRows(1, 2) });
+  const firstPage = list.getSnapshot();
+  list.loadMore();
+  list.loadMore();
+  harness.deliverResults(1, { list: createRows(1, 2, 3) });
+  await harness.advanceTime(0);
+  expect(harness.takeWatchedCalls().map(({ args }) => args)).toEqual(
+    [2, 4, 6].map((limit) => ({ zone: 1, limit })),
   );
-  for (const seq of [2, 3])
-    socket.deliverFrame({ events: { room: "$deploys:jobs", items: [[seq, 1, "$deploy", null]] } });
-  await vi.advanceTimersByTimeAsync(delayMs - 1);
-  expect([list.getSnapshot().status, socket.takeFrames("join")]).toEqual(["reloading", []]);
-  await vi.advanceTimersByTimeAsync(2);
-  await answerJoin(3, []);
-  expect(list.getSnapshot()).toEqual({ status: "live", seq: 3, rows: [] });
+  expect(harness.socket.takeFrames("unwatch")).toHaveLength(2);
+  expect(log).toEqual(["live 1,2", "reloading 1,2", "reloading 1,2", "live 1,2,3"]);
+  expect([firstPage.hasMore, list.getSnapshot().hasMore]).toEqual([true, false]);
+  expect(list.getSnapshot().rows[1]).toBe(firstPage.rows[1]);
 });
 
-test("a table that was never published loads, reloads upon other changes, and is required once it is", async () => {
-  const { socket, list, answerJoin, deliverChange } = await openList();
-  const random = vi.spyOn(Math, "random").mockReturnValue(0);
-  onTestFinished(() => random.mockRestore());
-  const refuseJoin = async () => {
-    const [join] = socket.takeFrames("join");
-    expect(join?.rooms).toEqual(["a", "$deploys:jobs"]);
-    socket.refuseRequest(join?.id ?? 0, "unknown_room");
-    await vi.advanceTimersByTimeAsync(0);
-  };
-  const deliverDeploy = async (room: string, seq: number) => {
-    socket.deliverFrame({ events: { room, items: [[seq, 0, "$deploy", null]] } });
-    await vi.advanceTimersByTimeAsync(1);
-  };
-  await refuseJoin();
-  await answerJoin(1, [{ id: 1 }]);
-  expect(list.getSnapshot()).toMatchObject({ status: "live", rows: [{ id: 1 }] });
-
-  deliverChange(2, { id: 2 }, "renamedJobs");
-  await vi.advanceTimersByTimeAsync(1);
-  await refuseJoin();
-  await answerJoin(2, [{ id: 1 }, { id: 2 }]);
-  expect(list.getSnapshot()).toMatchObject({ status: "live", rows: [{ id: 1 }, { id: 2 }] });
-
-  await deliverDeploy("$deploys", 3);
-  await answerJoin(3, []);
-  await deliverDeploy("$deploys:jobs", 4);
-  await refuseJoin();
-  expect(list.getSnapshot()).toMatchObject({ status: "failed", error: { code: "unknown_room" } });
+test("a page that is refused fails the list, which keeps its rows", async () => {
+  const { harness, list, log } = await openList({ pageSize: 1 });
+  harness.deliverResults(1, { list: createRows(1) });
+  list.loadMore();
+  harness.refuseWatch("list", "invalid_arguments");
+  expect(log.at(-1)).toBe("failed 1");
 });
 
-test("a full list that waits for the query after a removal does not stay live", async () => {
-  const { socket, list, answerJoin } = await openList({ limit: 2 });
-  await answerJoin(1, [{ id: 1 }, { id: 2 }]);
-  deliverKeyedChange(socket, 2, 1, null);
-  await vi.advanceTimersByTimeAsync(250);
-  expect(list.getSnapshot()).toEqual({ status: "reloading", seq: 1, rows: [{ id: 1 }, { id: 2 }] });
-  await answerJoin(2, [{ id: 2 }, { id: 3 }]);
-  deliverKeyedChange(socket, 3, 2, null);
-  await answerJoin(3, [{ id: 3 }]);
-  await vi.advanceTimersByTimeAsync(250);
-  expect(list.getSnapshot()).toEqual({ status: "live", seq: 3, rows: [{ id: 3 }] });
-});
-
-test("a list without a listener is not live", async () => {
-  const { list, unsubscribe, answerJoin } = await openList();
-  await answerJoin(1, [{ id: 1 }]);
-  unsubscribe();
-  expect(list.getSnapshot().status).toBe("reloading");
-});
-
-test.each([
-  ["a removal with a tuple key", ["north", 1], null, "does not match primaryKey"],
-  ["a row with another key", "code-2", { id: 2 }, "does not match primaryKey"],
-  ["a removal of a row that the query omitted", 5, null, "removes a row that list did not return"],
-])("after %s, the list reports it once and takes its rows from the query", async (_, key, row, cause) => {
-  const { socket, list, onListenerError, answerJoin, deliverChange } = await openList();
-  await answerJoin(1, [{ id: 1 }]);
-  for (const [seq, deliver] of [
-    [2, () => deliverKeyedChange(socket, 2, key, row)],
-    [3, () => deliverChange(3, { id: 9 })],
-  ] as const) {
-    deliver();
-    expect(list.getSnapshot().status).toBe("reloading");
-    await vi.advanceTimersByTimeAsync(505);
-    await answerJoin(seq, [{ id: seq }]);
-    expect(list.getSnapshot()).toEqual({ status: "live", seq, rows: [{ id: seq }] });
+test("an optimistic update of the list's call applies once to each page", async () => {
+  const { harness, list, log } = await openList({ pageSize: 1 });
+  harness.deliverResults(1, { list: createRows(1) });
+  const prependRow = (rows: Row[]) => [{ id: 0 }, ...rows];
+  trackOutcome(
+    harness.client.mutate(
+      "add",
+      {},
+      {
+        optimistic(store) {
+          store.update(QUERY, prependRow);
+          store.update({ ...QUERY, args: { zone: 1, limit: 3 } }, prependRow);
+        },
+      },
+    ),
+  );
+  for (const ids of [
+    [1, 2],
+    [1, 2, 3],
+  ]) {
+    list.loadMore();
+    harness.deliverResults(1, { list: createRows(...ids), [LAST_MUTATION_ID_QUERY]: 0 });
   }
-  expect(onListenerError.mock.calls).toEqual([
-    [expect.objectContaining({ message: expect.stringContaining(cause) })],
+  expect(log).toEqual([
+    "live 1",
+    "live 0,1",
+    "reloading 0,1",
+    "live 0,1,2",
+    "reloading 0,1,2",
+    "live 0,1,2,3",
   ]);
+  expect(list.getSnapshot()).toMatchObject({ isOptimistic: true, committedResult: createRows(1, 2, 3) });
 });
 
-test.each([{ filter: () => true }, { limit: 1 }])(
-  "a list with %o ignores a removal of another row",
-  async (options) => {
-    const { socket, list, onListenerError, answerJoin } = await openList(options);
-    await answerJoin(1, [{ id: 1 }]);
-    deliverKeyedChange(socket, 2, 5, null);
-    await vi.advanceTimersByTimeAsync(0);
-    expect(list.getSnapshot()).toEqual({ status: "live", seq: 2, rows: [{ id: 1 }] });
-    expect(onListenerError).not.toHaveBeenCalled();
-  },
-);
-
-test("a query that returns two rows with one key fails the list", async () => {
-  const { list, answerJoin } = await openList();
-  await answerJoin(1, [
-    { id: 1, isOpen: true },
-    { id: 1, isOpen: false },
-  ]);
-  expect(String(list.getSnapshot().error)).toContain("several rows with the same primaryKey");
+test("invalid paging options are refused", async () => {
+  const { harness, list } = await openList();
+  expect(list.loadMore).toThrow("loadMore needs the option pageSize");
+  expect(() => new LiveList(harness.client, { query: QUERY, pageSize: 0.5 })).toThrow("pageSize is 0.5");
 });
 
-test("a row that several rooms share counts toward the query's limit for each", async () => {
-  const { list, answerJoin, deliverChange } = await openList({ rooms: ["a", "b"], limit: 3 });
-  await answerJoin(1, [{ id: 1 }, { id: 1 }, { id: 2 }]);
-  deliverChange(2, { id: 9 });
-  expect(list.getSnapshot().rows).toEqual([{ id: 1 }, { id: 2 }]);
+test("a sorted list equals a full sort after each of 500 seeded results with duplicates", async () => {
+  const { harness, list } = await openList({ orderBy: ["title"] });
+  const { drawInteger, drawItem } = createRandom(1);
+  const result: Row[] = [];
+  for (const seq of createRange(1, 500)) {
+    const newRows = createRange(0, drawInteger(14)).map(() => ({
+      id: drawInteger(9),
+      title: drawItem(["a", "b", "c"]),
+    }));
+    result.splice(drawInteger(result.length + 1), drawInteger(16), ...newRows);
+    harness.deliverResults(seq, { list: result });
+    const formatRow = ({ title, id }: Row) => `${title}${id}`;
+    expect(list.getSnapshot().rows.map(formatRow)).toEqual(result.map(formatRow).sort());
+  }
 });

@@ -2,10 +2,11 @@
 
 import { expect, test, vi } from "vitest";
 import { LiveList, type Staleness, StalenessMonitor } from "../../src/index.ts";
-import { CLUSTER_TIME_MS, createPosition, type FakeSocket, Harness } from "./harness.ts";
+import { CLUSTER_TIME_MS, createPosition } from "./harness.ts";
+import { LiveHarness } from "./live-harness.ts";
 
 function createMonitor() {
-  const harness = new Harness();
+  const harness = new LiveHarness();
   const reports: (Staleness | undefined)[] = [];
   return {
     harness,
@@ -14,38 +15,30 @@ function createMonitor() {
   };
 }
 
-/** Answers the pings that `socket` has been sent. */
-function answerPings(socket: FakeSocket, behind = false): void {
-  for (const { id } of socket.takeFrames("ping"))
-    socket.deliverFrame({
-      heartbeat: { timeMs: CLUSTER_TIME_MS, behind, ...(id === undefined ? {} : { pingId: id }) },
-    });
-}
-
 test("a silent node is reported with the time of its last answer, which later attempts keep", async () => {
   const { harness, reports } = createMonitor();
-  const socket = await harness.acceptConnection();
+  await harness.acceptConnection();
   expect(reports.at(-1)).toBeUndefined();
   await vi.advanceTimersByTimeAsync(1_000);
-  answerPings(socket);
+  harness.answerPings();
   const answeredMs = Date.now();
 
   await vi.advanceTimersByTimeAsync(4_000);
   expect(reports.at(-1)).toMatchObject({ sinceMs: answeredMs });
   await vi.advanceTimersByTimeAsync(60_000);
   expect(reports.at(-1)).toMatchObject({ sinceMs: answeredMs });
-  const nextSocket = await harness.acceptConnection();
+  await harness.acceptConnection();
   expect(reports.at(-1)).toEqual({ sinceMs: answeredMs, reason: "catching up" });
-  answerPings(nextSocket);
+  harness.answerPings();
   expect(reports.at(-1)).toBeUndefined();
 });
 
 test("a stream that is behind is reported with the time at which it was last current", async () => {
   const { harness, reports } = createMonitor();
-  const socket = await harness.acceptConnection();
+  await harness.acceptConnection();
   const answerProbe = async (behind: boolean) => {
     await vi.advanceTimersByTimeAsync(1_000);
-    answerPings(socket, behind);
+    harness.answerPings(behind);
   };
   await answerProbe(false);
   const currentMs = Date.now();
@@ -58,21 +51,15 @@ test("a stream that is behind is reported with the time at which it was last cur
 
 test("a failed list is reported and reloaded, and closing the client ends the monitor", async () => {
   const { harness, reports, monitor } = createMonitor();
-  const socket = await harness.acceptConnection();
-  const list = new LiveList(harness.client, {
-    rooms: "shop",
-    query: { name: "list", args: {} },
-    table: "orders",
-  });
+  await harness.acceptConnection();
+  const list = new LiveList(harness.client, { query: { name: "list" } });
   monitor.watchList(list, () => {});
-  socket.refuseRequest(socket.takeFrames("join")[0]?.id as number, "paused");
+  harness.refuseWatch("list", "paused");
   await vi.advanceTimersByTimeAsync(0);
   expect(reports.at(-1)?.reason).toContain("paused");
 
   while (list.getSnapshot().status === "failed") await vi.advanceTimersToNextTimerAsync();
-  socket.deliverFrame({
-    joined: { id: socket.takeFrames("join")[0]?.id as number, result: [], ...createPosition(1) },
-  });
+  harness.deliverResults(1, { list: [] });
   await vi.advanceTimersByTimeAsync(0);
   expect(reports.at(-1)).toBeUndefined();
 
@@ -85,7 +72,7 @@ test("a stream that keeps arriving 5 s late is reported, whatever its heartbeats
   const { harness, reports } = createMonitor();
   const socket = await harness.acceptConnection();
   await vi.advanceTimersByTimeAsync(1_000);
-  answerPings(socket);
+  harness.answerPings();
   const currentMs = Date.now();
   for (let seq = 1; seq < 200; seq++) {
     await vi.advanceTimersByTimeAsync(100);
@@ -95,7 +82,7 @@ test("a stream that keeps arriving 5 s late is reported, whatever its heartbeats
     expect(reports.at(-1)).toEqual(seq < 25 ? undefined : { sinceMs: currentMs, reason: "catching up" });
   }
   await vi.advanceTimersByTimeAsync(100);
-  answerPings(socket);
+  harness.answerPings();
   expect(reports.at(-1)).toBeUndefined();
 });
 
@@ -106,7 +93,7 @@ test("a move is reported only if the next node does not resume the rooms", async
   socket.deliverFrame({ joined: { id: socket.takeFrames("join")[0]?.id ?? 0, ...createPosition(1) } });
   for (const delayMs of [100, 3_000]) {
     reports.length = 0;
-    answerPings(socket);
+    harness.answerPings();
     socket.deliverFrame({ move: { reason: "shutting_down", urgent: true } });
     socket = await harness.waitForSocket();
     socket.onopen?.();
@@ -115,10 +102,10 @@ test("a move is reported only if the next node does not resume the rooms", async
     });
     for (let elapsedMs = 0; elapsedMs < delayMs; elapsedMs += 100) {
       await vi.advanceTimersByTimeAsync(100);
-      answerPings(socket);
+      harness.answerPings();
     }
     socket.deliverFrame({ joined: { id: socket.takeFrames("resume")[0]?.id ?? 0, ...createPosition(1) } });
-    answerPings(socket);
+    harness.answerPings();
     expect(reports.map((staleness) => staleness?.reason)).toEqual(
       delayMs > 100 ? ["catching up", undefined] : [],
     );
@@ -131,14 +118,14 @@ test("a list and a state listener that two views share stay registered until bot
   harness.client.onStateChange(stateListener);
   harness.client.onStateChange(stateListener)();
   const socket = await harness.acceptConnection();
-  const list = new LiveList(harness.client, { rooms: "shop", query: { name: "list" }, table: "orders" });
+  const list = new LiveList(harness.client, { query: { name: "list" } });
   const stopWatching = monitor.watchList(list, () => {});
   monitor.watchList(list, () => {})();
-  socket.refuseRequest(socket.takeFrames("join")[0]?.id as number, "paused");
+  harness.refuseWatch("list", "paused");
   await vi.advanceTimersByTimeAsync(0);
   expect(reports.at(-1)?.reason).toContain("paused");
   await vi.advanceTimersByTimeAsync(1_000);
-  expect(socket.takeFrames("join")).toHaveLength(1);
+  expect(socket.takeFrames("watch")).toHaveLength(1);
   stopWatching();
   await vi.advanceTimersByTimeAsync(0);
   expect(reports.at(-1)).toBeUndefined();

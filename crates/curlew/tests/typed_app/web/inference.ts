@@ -1,6 +1,6 @@
 // Checked by tsc against the generated api.ts: types reach the client, and wrong code fails to compile.
 
-import { type CurlewClient, LiveList } from "@curlew/client";
+import { type CurlewClient, LiveList, LiveQuery } from "@curlew/client";
 import { delete_, type ItemsRow, list, lobby, putItem, shelf } from "./api";
 import { putItem as putBinaryItem } from "./msgpack-api";
 
@@ -21,9 +21,18 @@ export async function checkTypes(client: CurlewClient): Promise<void> {
   client.mutate(list());
   // @ts-expect-error The room has no key.
   lobby(1);
-  new LiveList(client, { rooms: shelf(true), query: list(), table: "items" });
-  // @ts-expect-error No such table is published.
-  new LiveList(client, { rooms: shelf(true), query: list(), table: "item" });
+  new LiveList(client, { query: list() }).getSnapshot().rows satisfies readonly (number | null)[];
+  const { result } = new LiveQuery(client, list()).getSnapshot();
+  result satisfies (number | null)[] | undefined;
+  // @ts-expect-error A query that is loading has no result.
+  result.length;
+  client.mutate(delete_(), {
+    optimistic(store) {
+      store.update(list(), (numbers) => [...numbers, 1]);
+      // @ts-expect-error The result has no strings.
+      store.update(list(), (numbers) => [...numbers, "1"]);
+    },
+  });
 
   client.join(shelf(true), {
     onEvent(event) {

@@ -1,7 +1,7 @@
-// A published table with a field of each orderable type. Each write also sends the room `journal` the result
+// A table with a field of each orderable type. Each write also sends the room `journal` the result
 // of every list's query, so that a test knows those results at the end of each record.
 
-import { type MutationContext, mutation, publishTo, query, room, t, table } from "@curlew/server";
+import { type MutationContext, mutation, query, room, t, table } from "@curlew/server";
 import { VERSION } from "./version";
 
 const ORDER_FIELDS = ["amount", "hash", "title", "weight", "state", "isOpen", "id"];
@@ -22,16 +22,12 @@ const fields = {
   isOpen: t.bool(),
 };
 
-/** Each version hides other rows, so a deploy both narrows and widens `publish`. */
+/** Each version hides other rows, so a deploy both narrows and widens the query. */
 const isVisible = (row: { revision: number }, version: number) => row.revision % 5 !== version % RULE_COUNT;
 const createView = (row: object) => ({ ...row, version: VERSION });
 
 export const closures = table({ id: t.int() }, { primaryKey: "id" });
 
-export const shelf = room({
-  key: t.int(),
-  access: (ctx, id) => ctx.auth.subject !== null && ctx.db.get(closures, id) === null,
-});
 export const journal = room({ key: null, events: { written: t.json() }, access });
 
 export const items = table(fields, {
@@ -41,7 +37,6 @@ export const items = table(fields, {
     // A new index makes the deploy read the stored rows first.
     ...(VERSION % 2 === 1 ? { byRevision: { fields: ["revision"] } } : {}),
   },
-  publish: (row) => (isVisible(row, VERSION) ? publishTo(shelf, row.shelf, createView(row)) : null),
 });
 
 /** A top list has the last three rows of shelves 0 and 1. The other kind has every row. */
@@ -53,7 +48,7 @@ function readItems(ctx: Pick<MutationContext, "db">, field: string, isTop: boole
 
 export const listItems = query({
   args: { field: t.enum(ORDER_FIELDS), isTop: t.bool() },
-  access,
+  access: (ctx, { isTop }) => isTop || ctx.db.get(closures, 2) === null,
   handler: (ctx, { field, isTop }) => readItems(ctx, field, isTop, VERSION).map(createView),
 });
 

@@ -4,9 +4,7 @@ import { CurlewClient, LiveList } from "../../../../src/index.ts";
 
 const { urls, token } = await (await fetch("/config.json?subject=ann&role=writer")).json();
 const list = new LiveList<{ id: string; part: string; shelf: number }>(new CurlewClient({ urls, token }), {
-  rooms: ["shelf:0", "shelf:1", "shelf:2"],
   query: { name: "listItems", args: { field: "id", isTop: false } },
-  table: "items",
   primaryKey: ["id", "part"],
 });
 list.subscribe(() => {

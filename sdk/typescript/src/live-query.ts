@@ -1,0 +1,113 @@
+// A query's result, which the cluster keeps current.
+
+import type { CurlewClient } from "./client.ts";
+import { encodeCallKey } from "./comparison-key.ts";
+import { CurlewError } from "./errors.ts";
+import { type LiveQuerySnapshot, type LiveView, LOADING_SNAPSHOT } from "./live-view.ts";
+import type { Call, FieldTypes } from "./protocol.ts";
+import type { QueryCall } from "./typed.ts";
+
+/** What a paged list passes to the live query of each of its limits. For this package only. */
+export interface PageContext {
+  /** The call that optimistic updates name. */
+  listCall: QueryCall;
+  /** The rows of the previous limit, which keep their identity. */
+  previousResult: unknown;
+}
+
+/** It watches its call while it has a listener. Live queries of equal calls share one watch. */
+export class LiveQuery<Result> {
+  /** `undefined` if the call cannot be sent. */
+  private readonly target: { call: Call; callKey: string } | undefined;
+  private listenerCount = 0;
+  /** The snapshot while the call is not watched, and until a new watch has loaded. */
+  private idleSnapshot: LiveQuerySnapshot<Result> = LOADING_SNAPSHOT;
+
+  constructor(
+    private readonly client: CurlewClient,
+    call: QueryCall<Result>,
+    private readonly pageContext?: PageContext,
+  ) {
+    try {
+      const copy = client.liveStore.prepareCall(call);
+      this.target = { call: copy, callKey: encodeCallKey(copy) };
+    } catch (error) {
+      if (!(error instanceof CurlewError)) throw error;
+      this.idleSnapshot = { ...LOADING_SNAPSHOT, status: "failed", error };
+    }
+  }
+
+  /** The fields of the result's rows that JSON carries as text. For this package only. */
+  get fieldTypes(): FieldTypes | undefined {
+    return this.findView()?.fieldTypes;
+  }
+
+  /** Returns the same object until the result or the status changes. */
+  readonly getSnapshot = (): LiveQuerySnapshot<Result> => {
+    const snapshot = this.findView()?.snapshot as LiveQuerySnapshot<Result> | undefined;
+    return snapshot && snapshot.status !== "loading" ? snapshot : this.idleSnapshot;
+  };
+
+  /**
+   * Calls `listener` after each change, until the returned function is called. By then, all of the client's live
+   * queries have changed.
+   */
+  readonly subscribe = (listener: () => void): (() => void) => {
+    const unsubscribe = this.target
+      ? this.watchCall(this.target.call, listener)
+      : this.reportFailure(listener);
+    let isSubscribed = true;
+    this.listenerCount++;
+    return () => {
+      if (!isSubscribed) return;
+      isSubscribed = false;
+      if (--this.listenerCount === 0) this.idleSnapshot = createIdleSnapshot(this.getSnapshot());
+      unsubscribe();
+    };
+  };
+
+  /** Watches the call again after a refusal. A query that throws stays watched, and needs no reload. */
+  readonly reload = (): void => {
+    const view = this.findView();
+    if (view) this.client.liveStore.reloadView(view);
+  };
+
+  private findView(): LiveView | undefined {
+    return this.target && this.client.liveStore.findView(this.target.callKey);
+  }
+
+  private watchCall(call: Call, listener: () => void): () => void {
+    const { pageContext } = this;
+    const subscriber = {
+      onChange: () => listener(),
+      aliasKey: pageContext && encodeCallKey(pageContext.listCall),
+    };
+    const previousResult = this.idleSnapshot.committedResult ?? pageContext?.previousResult;
+    return this.client.liveStore.subscribeToCall(call, subscriber, previousResult);
+  }
+
+  /** Calls `listener` once, as the node's refusal of the call would. */
+  private reportFailure(listener: () => void): () => void {
+    let isCancelled = false;
+    Promise.resolve().then(() => isCancelled || this.client.runListener(listener));
+    return () => {
+      isCancelled = true;
+    };
+  }
+}
+
+/** Nothing ends the optimistic updates of a call that is not watched, so the snapshot has none. */
+function createIdleSnapshot<Result>({
+  committedResult,
+  seq,
+}: LiveQuerySnapshot<Result>): LiveQuerySnapshot<Result> {
+  if (committedResult === undefined) return LOADING_SNAPSHOT;
+  return {
+    status: "reloading",
+    result: committedResult,
+    committedResult,
+    seq,
+    error: undefined,
+    isOptimistic: false,
+  };
+}

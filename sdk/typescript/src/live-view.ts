@@ -1,0 +1,175 @@
+// The snapshot of one watched call: its committed result, with the optimistic updates that it does not reflect.
+
+import type { CurlewError } from "./errors.ts";
+import { copyOuterArray, reuseEqualParts } from "./live-values.ts";
+import {
+  isAtOrAfter,
+  type LivePosition,
+  type OptimisticUpdate,
+  type OptimisticUpdates,
+} from "./optimistic.ts";
+import type { FieldTypes } from "./protocol.ts";
+import { INITIAL_WATCH_STATE, isInGroup, type WatchState } from "./watches.ts";
+
+/**
+ * - `loading`: no result has arrived yet.
+ * - `live`: the result is current.
+ * - `reloading`: the result may be outdated, because the client is offline or behind.
+ * - `failed`: the query threw, the caller was refused, or the client is closed.
+ */
+export type LiveStatus = "loading" | "live" | "reloading" | "failed";
+
+interface SnapshotFields<Status extends LiveStatus, Result, Failure> {
+  readonly status: Status;
+  /** `committedResult` with the optimistic updates. */
+  readonly result: Result;
+  /** What the query returned at the end of record `seq`. It stays after a failure. */
+  readonly committedResult: Result;
+  /** The record of the last result that arrived, or 0 before the first. */
+  readonly seq: number;
+  readonly error: Failure;
+  /** Whether `result` has an optimistic update. */
+  readonly isOptimistic: boolean;
+}
+
+export type LiveQuerySnapshot<Result> =
+  | SnapshotFields<"loading", undefined, undefined>
+  | SnapshotFields<"live" | "reloading", Result, undefined>
+  | SnapshotFields<"failed", Result | undefined, CurlewError>;
+
+export const LOADING_SNAPSHOT: LiveQuerySnapshot<never> = Object.freeze({
+  status: "loading",
+  result: undefined,
+  committedResult: undefined,
+  seq: 0,
+  error: undefined,
+  isOptimistic: false,
+});
+
+export interface ViewSubscriber {
+  onChange(): void;
+  /** The key of another call whose optimistic updates apply too: that of a paged list's first page. */
+  readonly aliasKey: string | undefined;
+}
+
+/** What all of a client's views share. */
+export interface ViewContext {
+  /** The results of the grouped watches are valid through this position. */
+  readonly groupPosition: LivePosition;
+  /** Whether the grouped watches are `live`. */
+  readonly isGroupCurrent: boolean;
+  readonly updates: OptimisticUpdates;
+  reportError(error: unknown): void;
+}
+
+export class LiveView {
+  readonly subscribers = new Set<ViewSubscriber>();
+  private state = INITIAL_WATCH_STATE;
+  /** The newest position through which `state` is known to be valid. */
+  private position = INITIAL_WATCH_STATE.position;
+  private currentSnapshot: LiveQuerySnapshot<unknown> = LOADING_SNAPSHOT;
+  /** What `currentSnapshot.result` was computed from. */
+  private inputs: { result: unknown; updates: OptimisticUpdate[] } = { result: undefined, updates: [] };
+
+  constructor(
+    readonly queryName: string,
+    readonly callKey: string,
+  ) {}
+
+  get snapshot(): LiveQuerySnapshot<unknown> {
+    return this.currentSnapshot;
+  }
+
+  get fieldTypes(): FieldTypes | undefined {
+    return this.state.fieldTypes;
+  }
+
+  /** The updates that the result does not reflect, or that the first result may not. */
+  get unreflectedUpdates(): readonly OptimisticUpdate[] {
+    return this.inputs.updates;
+  }
+
+  isTargetOf(updates: OptimisticUpdates): boolean {
+    for (const { aliasKey } of this.subscribers) if (updates.hasUpdates(aliasKey)) return true;
+    return updates.hasUpdates(this.callKey);
+  }
+
+  isInGroup(groupPosition: LivePosition): boolean {
+    return isInGroup(this.state, groupPosition);
+  }
+
+  /** Returns whether `state` brings a result of the connection of `groupPosition` that is not shown yet. */
+  hasNewResult(state: WatchState, groupPosition: LivePosition): boolean {
+    return hasCurrentResult(state, groupPosition) && state.result !== this.state.result;
+  }
+
+  /** Any other result of `state` may be from a step that was held and dropped, so the view keeps its own. */
+  setState(state: WatchState, groupPosition: LivePosition): void {
+    this.state = hasCurrentResult(state, groupPosition)
+      ? state
+      : { ...this.state, phase: "ungrouped", error: state.error };
+  }
+
+  /** Recomputes the snapshot, and returns whether it changed. */
+  refreshSnapshot(context: ViewContext): boolean {
+    const { state, currentSnapshot: previous } = this;
+    const isInGroup = this.isInGroup(context.groupPosition);
+    const position = isInGroup ? context.groupPosition : state.position;
+    if (isAtOrAfter(position, this.position)) this.position = position;
+
+    let status: LiveStatus = isInGroup && context.isGroupCurrent ? "live" : "reloading";
+    if (state.result === undefined) status = "loading";
+    if (state.error !== undefined) status = "failed";
+    const next = { status, ...this.computeResults(context), seq: state.resultSeq, error: state.error };
+    const fields = Object.keys(next) as (keyof typeof next)[];
+    if (fields.every((field) => Object.is(next[field], previous[field]))) return false;
+    this.currentSnapshot = next as LiveQuerySnapshot<unknown>;
+    return true;
+  }
+
+  private computeResults(context: ViewContext) {
+    const { state, inputs, currentSnapshot: previous } = this;
+    const mayHaveUpdates = this.isTargetOf(context.updates) && state.error === undefined;
+    const callKeys = mayHaveUpdates ? this.listCallKeys() : [];
+    const updates = mayHaveUpdates ? context.updates.listUnreflectedUpdates(callKeys, this.position) : [];
+    this.inputs = { result: state.result, updates };
+
+    const hasSameResult = Object.is(inputs.result, state.result);
+    const committedResult = hasSameResult ? previous.committedResult : copyOuterArray(state.result);
+    const isOptimistic = updates.length > 0 && state.result !== undefined;
+    if (!isOptimistic) return { result: committedResult, committedResult, isOptimistic };
+
+    // A new mutation costs only its own transforms, however many are pending.
+    const isExtension = hasSameResult && inputs.updates.every((update, index) => update === updates[index]);
+    const newUpdates = isExtension ? updates.slice(inputs.updates.length) : updates;
+    let result = isExtension ? previous.result : state.result;
+    for (const transform of newUpdates.flatMap((update) => update.listTransforms(callKeys))) {
+      try {
+        const transformed = transform(copyOuterArray(result));
+        if (transformed === undefined)
+          throw new TypeError(
+            `an optimistic update of ${this.queryName} returned undefined, expected a result`,
+          );
+        result = transformed;
+      } catch (error) {
+        context.reportError(error);
+      }
+    }
+    result = reuseEqualParts(previous.result, result);
+    return {
+      result: result === previous.result ? result : copyOuterArray(result),
+      committedResult,
+      isOptimistic,
+    };
+  }
+
+  private listCallKeys(): string[] {
+    const callKeys = [this.callKey];
+    for (const { aliasKey } of this.subscribers) if (aliasKey !== undefined) callKeys.push(aliasKey);
+    return callKeys;
+  }
+}
+
+function hasCurrentResult({ error, position }: WatchState, groupPosition: LivePosition): boolean {
+  return error === undefined && position.connectionNumber === groupPosition.connectionNumber;
+}
