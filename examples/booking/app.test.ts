@@ -8,7 +8,6 @@ import {
   listBookings,
   meetingRooms,
   removeMeetingRoom,
-  schedule,
 } from "./app";
 
 const MINUTE_MS = 60_000;
@@ -46,11 +45,9 @@ test("a booking needs the role, a meeting room, a title and an interval", (app) 
   expect(() => ann.mutate(bookRoom, buildRequest(app, 0, 481))).toThrow("invalid_interval");
 });
 
-test("a private title reaches neither listeners nor queries", (app) => {
-  const subscription = app.as(BOB).join(schedule, "A1");
+test("a private title is hidden from the schedule", (app) => {
   const booking = app.as(ANN).mutate(bookRoom, { ...buildRequest(app, 0, 30), isPrivate: true });
   const expected = { ...booking, title: "Private" };
-  expect(subscription.takeEvents()).toMatchObject([{ name: "$change", data: { row: expected } }]);
   expect(app.as(BOB).query(listBookings, { roomCode: "A1", fromMs: app.now })).toEqual([expected]);
 });
 
@@ -88,9 +85,8 @@ test("a meeting room has a unique name, and its removal deletes its bookings", (
   expect(() => app.db.insert(meetingRooms, { code: "A2", name: "Avocet", seats: 2 })).toThrow(
     "duplicate_key",
   );
-  const subscription = app.as(BOB).join(schedule, "A1");
   app.as(FACILITIES).mutate(removeMeetingRoom, { code: "A1" });
-  expect(subscription.takeEvents()).toMatchObject([{ data: { key: id, row: null } }]);
+  expect(app.db.get(bookings, id)).toBeNull();
   expect(app.advanceTime(10 * MINUTE_MS)).toMatchObject([{ name: "releaseBooking", error: null }]);
 });
 

@@ -1,16 +1,6 @@
 // Meeting room booking. Every export is public under its name.
 
-import {
-  AppError,
-  mutation,
-  publishTo,
-  type QueryContext,
-  query,
-  room,
-  t,
-  table,
-  task,
-} from "@curlew/server";
+import { AppError, mutation, type QueryContext, query, room, t, table, task } from "@curlew/server";
 
 const MINUTE_MS = 60 * 1000;
 const DAY_MS = 24 * 60 * MINUTE_MS;
@@ -22,12 +12,6 @@ const MAX_TITLE_LENGTH = 200;
 const PAGE_ROW_COUNT = 100;
 const STAFF = ["staff"];
 
-/** The bookings of one meeting room, by its code. */
-export const schedule = room({ key: t.string(), access: STAFF });
-
-/** The list of meeting rooms. */
-export const directory = room({ key: null, access: STAFF });
-
 /** One user's notifications. */
 export const inbox = room({
   key: t.string(),
@@ -37,11 +21,7 @@ export const inbox = room({
 
 export const meetingRooms = table(
   { code: t.string(), name: t.string(), seats: t.int(), hasScreen: t.bool().default(false) },
-  {
-    primaryKey: "code",
-    indexes: { byName: { fields: ["name"], unique: true } },
-    publish: () => publishTo(directory, null),
-  },
+  { primaryKey: "code", indexes: { byName: { fields: ["name"], unique: true } } },
 );
 
 export const bookings = table(
@@ -58,14 +38,8 @@ export const bookings = table(
   {
     primaryKey: "id",
     indexes: { byRoom: { fields: ["roomCode", "endMs"] }, byEnd: { fields: ["endMs"] } },
-    publish: (booking) => publishTo(schedule, booking.roomCode, hidePrivateTitle(booking)),
   },
 );
-
-/** The query and `publish` both use this view, so that a live list holds rows of one form. */
-function hidePrivateTitle<Booking extends { title: string; isPrivate: boolean }>(booking: Booking): Booking {
-  return booking.isPrivate ? { ...booking, title: "Private" } : booking;
-}
 
 function isOrganizer(ctx: QueryContext<string>, { id }: { id: number }): boolean {
   return ctx.db.get(bookings, id)?.organizer === ctx.auth.subject;
@@ -81,13 +55,15 @@ export const listMeetingRooms = query({
   handler: (ctx) => ctx.db.scan(meetingRooms, { index: "byName" }),
 });
 
-/** Returns the bookings that end after `fromMs`. */
+/** Returns the bookings that end after `fromMs`, earliest first and without their private titles. */
 export const listBookings = query({
   args: { roomCode: t.string(), fromMs: t.int() },
   returns: t.array(t.row(bookings)),
   access: STAFF,
   handler: (ctx, { roomCode, fromMs }) =>
-    ctx.db.scan(bookings, { index: "byRoom", prefix: [roomCode], from: fromMs + 1 }).map(hidePrivateTitle),
+    ctx.db
+      .scan(bookings, { index: "byRoom", prefix: [roomCode], from: fromMs + 1 })
+      .map((booking) => (booking.isPrivate ? { ...booking, title: "Private" } : booking)),
 });
 
 export const bookRoom = mutation({

@@ -1,13 +1,14 @@
 import { expect, test } from "@curlew/server/testing";
-import { addTodo, completeTodo, listTodos, todoList } from "./app";
+import { addTodo, completeTodo, listTodos } from "./app";
 
 const ANN = { subject: "ann", roles: ["member"] };
 
-test("a new to-do reaches the list's listeners", (app) => {
-  const subscription = app.as({ subject: "bob", roles: ["member"] }).join(todoList, "home");
+test("a new to-do is in its list for every member", (app) => {
+  const bob = app.as({ subject: "bob", roles: ["member"] });
   const todo = app.as(ANN).mutate(addTodo, { list: "home", title: "Buy milk" });
   expect(todo.author).toBe("ann");
-  expect(subscription.takeEvents()).toMatchObject([{ name: "$change", data: { row: todo } }]);
+  expect(bob.query(listTodos, { list: "home" })).toEqual([todo]);
+  expect(bob.query(listTodos, { list: "work" })).toEqual([]);
 });
 
 test("a to-do needs a member and a title", (app) => {

@@ -1,20 +1,15 @@
 // Shared to-do lists. Every export is public under its name.
 
-import { AppError, mutation, publishTo, query, room, t, table, task } from "@curlew/server";
+import { AppError, mutation, query, t, table, task } from "@curlew/server";
 
 const DAY_MS = 24 * 60 * 60 * 1000;
 
-export const todoList = room({ key: t.string(), access: ["member"] });
-
 export const todos = table(
   { id: t.serial(), list: t.string(), title: t.string(), author: t.string(), done: t.bool().default(false) },
-  {
-    primaryKey: "id",
-    indexes: { byList: { fields: ["list"] } },
-    publish: (todo) => publishTo(todoList, todo.list),
-  },
+  { primaryKey: "id", indexes: { byList: { fields: ["list"] } } },
 );
 
+/** The page watches this query, so it gets each new result. */
 export const listTodos = query({
   args: { list: t.string() },
   returns: t.array(t.row(todos)),

@@ -1,17 +1,7 @@
 // The page: one meeting room's live schedule, and a form that books it. Open it with ?user=NAME to be somebody else.
 
-import { CurlewClient, CurlewError, LiveList, StalenessMonitor } from "@curlew/client";
-import {
-  type BookingsRow,
-  bookRoom,
-  cancelBooking,
-  checkIn,
-  directory,
-  inbox,
-  listBookings,
-  listMeetingRooms,
-  schedule,
-} from "./api";
+import { ClientStore, CurlewClient, CurlewError, LiveQuery, StalenessMonitor } from "@curlew/client";
+import { type BookingsRow, bookRoom, cancelBooking, checkIn, inbox, listBookings, listMeetingRooms } from "./api";
 
 /** How long a row's buttons are disabled after it took another row's position: the length of a double click. */
 const MOVE_GUARD_MS = 500;
@@ -22,18 +12,45 @@ const roomSelect = document.querySelector("select") as HTMLSelectElement;
 const fieldset = document.querySelector("fieldset") as HTMLFieldSetElement;
 const bookingList = document.querySelector("ul") as HTMLElement;
 const notice = document.querySelector("#notice") as HTMLElement;
-const warnings = document.querySelector("#warnings") as HTMLElement;
+const warning = document.querySelector("#warning") as HTMLElement;
+const warningText = warning.querySelector("span") as HTMLElement;
 const stalenessMessage = document.querySelector("#staleness") as HTMLElement;
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
-// Only `curlew dev` has this endpoint. In production, your login service issues the token.
-const configUrl = `/config.json?${new URLSearchParams({ subject, role: "staff" })}`;
-const fetchConfig = async (): Promise<{ urls: string[]; token: string }> => (await fetch(configUrl)).json();
+/** Only `curlew dev` has this endpoint. In production, your login service issues the token. */
+async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
+  const url = `/config.json?${new URLSearchParams({ subject, role: "staff" })}`;
+  const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
+  if (!response.ok) throw new Error(`/config.json has status ${response.status}`);
+  return response.json();
+}
+
+async function waitForUrls(): Promise<string[]> {
+  for (;;) {
+    try {
+      return (await fetchConfig()).urls;
+    } catch (error) {
+      stalenessMessage.textContent = `Not live: ${(error as Error).message}`;
+      await new Promise((resolve) => setTimeout(resolve, 1_000));
+    }
+  }
+}
+
 const client = new CurlewClient({
-  urls: (await fetchConfig()).urls,
+  urls: await waitForUrls(),
+  subject,
   token: async () => (await fetchConfig()).token,
   // Without a timeout, the client retries a mutation until it has the outcome, so the user need not repeat it.
   timeoutMs: Infinity,
+  // After a reload, the next page sends the unconfirmed mutations, and each still commits only once.
+  persistence: {
+    store: await ClientStore.open(indexedDB, `booking:${subject}`),
+    onRestoredMutation({ name, result, error }) {
+      if (error) showFailure(error);
+      else if (name === "bookRoom") showSuccess(describeBooking(result as BookingsRow));
+      else showSuccess("Your change from before the reload was saved.");
+    },
+  },
 });
 const monitor = new StalenessMonitor(client, (staleness) => {
   const since = staleness?.sinceMs ? ` since ${new Date(staleness.sinceMs).toLocaleString()}` : "";
@@ -47,13 +64,28 @@ const pendingIds = new Set<number>();
 /** The timer of each booking that has just moved, so that a click may have been meant for another. */
 const moveTimers = new Map<number, number>();
 
-/** Shows `text` until the user dismisses it, so that no later message replaces it. */
+/** Shows what happened without the user's action, until the user dismisses it. */
 function showWarning(text: string): void {
-  const [warning, button] = [document.createElement("p"), document.createElement("button")];
-  button.textContent = "Dismiss";
-  button.onclick = () => warning.remove();
-  warning.append(`${text} `, button);
-  warnings.append(warning);
+  warningText.append(`${text} `);
+  warning.hidden = false;
+}
+
+(warning.querySelector("button") as HTMLButtonElement).onclick = () => {
+  warningText.textContent = "";
+  warning.hidden = true;
+};
+
+/** A failure stays until the user's next action, so the success of another pending mutation does not hide it. */
+function showSuccess(text: string): void {
+  if (notice.className !== "failure") notice.textContent = text;
+}
+
+function showFailure(error: unknown): void {
+  const isUnknown = error instanceof CurlewError && error.outcome === "unknown";
+  const summary = isUnknown ? "The outcome is unknown, so check the schedule before you repeat it" : "Not saved";
+  const earlierFailures = notice.className === "failure" ? ` ${notice.textContent}` : "";
+  notice.textContent = `${summary}: ${(error as Error).message}.${earlierFailures}`;
+  notice.className = "failure";
 }
 
 /** An import can store a time that no `Date` holds. */
@@ -62,19 +94,19 @@ function formatInterval(startMs: number, endMs: number): string {
   return isValid ? timeFormat.formatRange(startMs, endMs) : "An invalid time";
 }
 
-/** Shows the outcome of `mutation`, and returns whether it committed. */
+function describeBooking({ roomCode, startMs, endMs }: Pick<BookingsRow, "roomCode" | "startMs" | "endMs">): string {
+  return `You booked ${roomCode} for ${formatInterval(startMs, endMs)}.`;
+}
+
+/** Shows the outcome of `mutation` in place of earlier ones, and returns whether it committed. */
 async function reportOutcome(mutation: Promise<unknown>, confirmation: string): Promise<boolean> {
-  notice.textContent = "";
+  notice.textContent = notice.className = "";
   try {
     await mutation;
-    notice.textContent = confirmation;
+    showSuccess(confirmation);
     return true;
   } catch (error) {
-    const isUnknown = error instanceof CurlewError && error.outcome === "unknown";
-    const summary = isUnknown
-      ? "The outcome is unknown, so check the schedule before you repeat it"
-      : "Not saved";
-    showWarning(`${summary}: ${(error as Error).message}`);
+    showFailure(error);
     return false;
   }
 }
@@ -132,18 +164,8 @@ function showBookings(bookings: readonly BookingsRow[] | undefined): void {
 
 /** Keeps the page's list current, until the returned function is called. */
 function watchSchedule(roomCode: string): () => void {
-  const fromMs = Date.now();
-  const list = new LiveList(client, {
-    rooms: schedule(roomCode),
-    query: listBookings({ roomCode, fromMs }),
-    table: "bookings",
-    filter: (booking) => booking.endMs > fromMs,
-    orderBy: ["startMs"],
-  });
-  return monitor.watchList(list, () => {
-    const { status, rows } = list.getSnapshot();
-    if (status === "live") showBookings(rows);
-  });
+  const schedule = new LiveQuery(client, listBookings({ roomCode, fromMs: Date.now() }));
+  return monitor.watchList(schedule, () => showBookings(schedule.getSnapshot().result));
 }
 
 let selection: { roomCode: string; unsubscribe?: () => void } = { roomCode: "" };
@@ -156,15 +178,9 @@ function selectMeetingRoom(): void {
   selection = roomCode === "" ? { roomCode } : { roomCode, unsubscribe: watchSchedule(roomCode) };
 }
 
-const meetingRooms = new LiveList(client, {
-  rooms: directory(),
-  query: listMeetingRooms(),
-  table: "meetingRooms",
-  primaryKey: "code",
-  orderBy: ["name"],
-});
+const meetingRooms = new LiveQuery(client, listMeetingRooms());
 monitor.watchList(meetingRooms, () => {
-  const { status, rows } = meetingRooms.getSnapshot();
+  const { status, result: rows } = meetingRooms.getSnapshot();
   if (status !== "live") return;
   const options = rows.map(({ code, name, seats, hasScreen }) => {
     const label = `${code}: ${name} (${seats} seats${hasScreen ? ", screen" : ""})`;
@@ -192,10 +208,9 @@ form.onsubmit = async (event) => {
     startMs,
     endMs: startMs + Number(fields.get("minutes")) * 60_000,
   };
-  const confirmation = `You booked ${request.roomCode} for ${formatInterval(startMs, request.endMs)}.`;
   fieldset.disabled = true;
   // The title is required, so the form cannot be sent again by accident once it is empty.
-  if (await reportOutcome(client.mutate(bookRoom(request)), confirmation))
+  if (await reportOutcome(client.mutate(bookRoom(request)), describeBooking(request)))
     (form.elements.namedItem("title") as HTMLInputElement).value = "";
   fieldset.disabled = false;
 };

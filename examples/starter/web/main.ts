@@ -1,9 +1,10 @@
 // The page. `curlew dev` serves this file as main.js. Open it with ?user=NAME to be somebody else.
 
-import { CurlewClient, CurlewError, LiveList, StalenessMonitor } from "@curlew/client";
-import { addTodo, completeTodo, listTodos, type TodosRow, todoList } from "./api";
+import { CurlewClient, CurlewError, LiveQuery, StalenessMonitor } from "@curlew/client";
+import { addTodo, completeTodo, listTodos, type TodosRow } from "./api";
 
 const LIST_NAME = "home";
+const subject = new URLSearchParams(location.search).get("user") ?? "ann";
 const form = document.querySelector("form") as HTMLFormElement;
 const fieldset = document.querySelector("fieldset") as HTMLFieldSetElement;
 const errorMessage = document.querySelector("#error") as HTMLElement;
@@ -13,14 +14,26 @@ const pendingIds = new Set<number>();
 
 /** Only `curlew dev` has this endpoint. In production, your login service issues the token. */
 async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
-  const subject = new URLSearchParams(location.search).get("user") ?? "ann";
-  return (await fetch(`/config.json?${new URLSearchParams({ subject, role: "member" })}`)).json();
+  const url = `/config.json?${new URLSearchParams({ subject, role: "member" })}`;
+  const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
+  if (!response.ok) throw new Error(`/config.json has status ${response.status}`);
+  return response.json();
 }
 
-const { urls } = await fetchConfig();
+async function waitForUrls(): Promise<string[]> {
+  for (;;) {
+    try {
+      return (await fetchConfig()).urls;
+    } catch (error) {
+      stalenessMessage.textContent = `Not live: ${(error as Error).message}`;
+      await new Promise((resolve) => setTimeout(resolve, 1_000));
+    }
+  }
+}
+
 // Without a timeout, the client retries a mutation until it has the outcome, so the user need not repeat it.
 const client = new CurlewClient({
-  urls,
+  urls: await waitForUrls(),
   token: async () => (await fetchConfig()).token,
   timeoutMs: Infinity,
 });
@@ -67,14 +80,11 @@ function renderTodo({ id, title, author, done }: TodosRow): HTMLElement {
 }
 
 function renderTodos(): void {
-  document.querySelector("ul")?.replaceChildren(...todos.getSnapshot().rows.map(renderTodo));
+  const { result = [] } = todos.getSnapshot();
+  document.querySelector("ul")?.replaceChildren(...result.map(renderTodo));
 }
 
-const todos = new LiveList(client, {
-  rooms: todoList(LIST_NAME),
-  query: listTodos({ list: LIST_NAME }),
-  table: "todos",
-});
+const todos = new LiveQuery(client, listTodos({ list: LIST_NAME }));
 const monitor = new StalenessMonitor(client, (staleness) => {
   const since = staleness?.sinceMs ? ` since ${new Date(staleness.sinceMs).toLocaleString()}` : "";
   stalenessMessage.textContent = staleness ? `Not live${since}: ${staleness.reason}` : "";
@@ -89,3 +99,4 @@ form.onsubmit = async (event) => {
   fieldset.disabled = false;
   form.querySelector("input")?.focus();
 };
+(form.querySelector("button") as HTMLButtonElement).disabled = false;

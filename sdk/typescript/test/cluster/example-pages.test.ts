@@ -8,6 +8,8 @@ import { Shell } from "./shell.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
 
+const PHONE_VIEWPORT = { width: 360, height: 640 };
+
 /** Starts `curlew dev` with one node in the shell's directory, and a browser for its page. */
 async function startPage(shell: Shell) {
   const dev = new LocalCluster(["dev", "--nodes=1"], { cwd: shell.directory, env: shell.environment });
@@ -126,9 +128,7 @@ test("a double click on Cancel spares the booking that moves under the pointer",
   const page = await (await startBookingExample()).openPage("ann");
   await page.getByLabel("Meeting room").selectOption("B1");
   const bookDay = async (day: number) => {
-    await page.getByLabel("Title").fill(`Meeting ${day}`);
-    await page.getByLabel("Start").fill(`2099-01-0${day}T09:00`);
-    await page.getByRole("button", { name: "Book" }).click();
+    await submitBooking(page, `Meeting ${day}`, `2099-01-0${day}T09:00`);
     await page.locator("li", { hasText: `Meeting ${day}` }).waitFor();
   };
   for (const day of [1, 2]) await bookDay(day);
@@ -176,6 +176,7 @@ test("no message moves a to-do", async () => {
   await dev.runWithFrozenNodes(["n1"], async () => {
     await page.getByRole("checkbox").first().click();
     await page.getByText("Not live since").waitFor();
+    await saveScreenshot(page, "todo-phone");
     expect(await getLastBox()).toEqual(expectedBox);
   });
 });
@@ -194,21 +195,59 @@ test("a restart keeps the page's address, and a missing import deploys once it e
   await dev.waitForNotice(/\.\/tax.*\ndeployed$/ms);
 });
 
-test("the booking page keeps a failure in view, and books no room that the user did not choose", async () => {
+async function submitBooking(page: Page, title: string, start: string): Promise<void> {
+  await page.getByLabel("Title").fill(title);
+  await page.getByLabel("Start").fill(start);
+  await page.getByRole("button", { name: "Book", exact: true }).click();
+}
+
+test("the booking page shows one message, which a concurrent success does not replace if it is a failure", async () => {
+  const { dev, openPage } = await startBookingExample();
+  const page = await openPage("ann");
+  await page.setViewportSize(PHONE_VIEWPORT);
+  await waitUntilLive(page);
+  for (const title of [" ", "  ", "   "]) await submitBooking(page, title, "2099-01-01T09:00");
+  await pollTexts(page, "footer p:visible").toEqual(["Not saved: title must have 1 to 200 characters."]);
+  await submitBooking(page, "Planning", "2099-01-01T09:00");
+  await pollTexts(page, "footer p:visible").toEqual([expect.stringMatching(/^You booked/)]);
+  await saveScreenshot(page, "booking-phone");
+  expect(await page.evaluate("document.documentElement.scrollWidth <= innerWidth")).toBe(true);
+
+  await dev.runWithFrozenNodes(["n1"], async () => {
+    await page.getByRole("button", { name: "Check in" }).click();
+    await submitBooking(page, "Review", "2099-01-02T09:00");
+  });
+  await page.locator("fieldset:enabled").waitFor();
+  await pollTexts(page, "li").toHaveLength(2);
+  await pollTexts(page, "footer p:visible").toEqual([expect.stringMatching(/^Not saved: check-in opens/)]);
+});
+
+test("a booking that is unconfirmed at a reload is sent once, although /config.json fails", async () => {
+  const page = await (await startBookingExample()).openPage("ann");
+  // The first page's booking reaches no node, so it can come only from the saved state.
+  let [dropsBookings, droppedCount] = [true, 0];
+  await page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => {
+      if (dropsBookings && message.includes("bookRoom")) droppedCount++;
+      else server.send(message);
+    });
+  });
+  await page.reload();
+  await waitUntilLive(page);
+  await submitBooking(page, "Planning", "2099-01-01T09:00");
+  await expect.poll(() => droppedCount, WAIT_OPTIONS).toBeGreaterThan(0);
+  await page.route(/config\.json/, (route) => route.fulfill({ status: 503 }), { times: 1 });
+  await page.reload({ waitUntil: "commit" });
+  dropsBookings = false;
+  await page.getByText("You booked").waitFor();
+  await pollTexts(page, "li").toEqual([expect.stringContaining("Planning")]);
+});
+
+test("the booking page books no room that the user did not choose", async () => {
   const { shell, openPage } = await startBookingExample();
   const page = await openPage("ann");
   await page.getByLabel("Meeting room").selectOption("B1");
-  for (const [title, day] of [
-    [" ", 1],
-    ["Planning", 2],
-  ]) {
-    await page.getByLabel("Title").fill(String(title));
-    await page.getByLabel("Start").fill(`2099-01-0${day}T09:00`);
-    await page.getByRole("button", { name: "Book", exact: true }).click();
-  }
-  await page.getByText("You booked B1").waitFor();
-  expect(await page.getByText("Not saved").count()).toBe(1);
-
   await shell.runSuccessful(`curlew call removeMeetingRoom '{"code": "B1"}'`);
   await page.getByText("The meeting room B1 was removed.").waitFor();
   expect(await page.locator("select:invalid").count()).toBe(1);
