@@ -67,8 +67,8 @@ export class Persistence {
   private phase: "connecting" | "adopting" | "running" = "connecting";
   /** Until then no saved mutation of this client is sent, so adopted ones get request ids below all of its own. */
   private lastEarlyRequestId = -(2 ** 31);
-  /** The first was run in the current task. Each of the others gets a task of its own. */
-  private outcomeReports: (() => void)[] = [];
+  /** Outcomes and steps. The first was run in the current task, and each other gets a task of its own. */
+  private readonly tasks: (() => void)[] = [];
   private isDelivering = false;
   /** The state at a `close` in a listener, until that listener returns. */
   private captureAtClose: Capture | undefined;
@@ -135,11 +135,10 @@ export class Persistence {
    */
   reportOutcome(requestId: number | undefined, settlePromise: () => void): void {
     if (this.finalCapture !== undefined) return void settlePromise();
-    const reportCount = this.outcomeReports.push(() => {
+    this.runInOwnTask(() => {
       if (requestId !== undefined) Promise.resolve().then(() => this.saveMutation(requestId, null));
       settlePromise();
     });
-    if (reportCount === 1) this.runOutcomeReport();
   }
 
   /** Calls `handleFrame`. If a listener closes the client, the state is captured after the rest of its record. */
@@ -168,7 +167,7 @@ export class Persistence {
   close(reportClosure: () => void): void {
     this.scanTimer.cancel();
     const finalWrite = new Promise<void>(runInNextTask).then(() => {
-      for (const report of this.outcomeReports.splice(1)) report();
+      for (const runTask of this.tasks.splice(1)) runTask();
       reportClosure();
       if (this.retryTimer.isRunning) this.isBusy = false;
       this.retryTimer.cancel();
@@ -179,12 +178,12 @@ export class Persistence {
     else this.finalCapture = this.captureState();
   }
 
-  private runOutcomeReport(): void {
-    this.outcomeReports[0]?.();
-    runInNextTask(() => {
-      this.outcomeReports.shift();
-      if (this.outcomeReports.length > 0) this.runOutcomeReport();
-    });
+  private runInOwnTask(task: () => void): void {
+    const runFirstTask = () => {
+      this.tasks[0]?.();
+      runInNextTask(() => this.tasks.shift() && this.tasks.length > 0 && runFirstTask());
+    };
+    if (this.tasks.push(task) === 1) runFirstTask();
   }
 
   private captureState(): Capture {
@@ -207,12 +206,13 @@ export class Persistence {
     this.scheduleStep();
   }
 
-  /** A step starts in a task of its own, so between two records, and after the handlers of every reported outcome. */
+  /** A step starts between two records, and after the queued outcomes, which thus share one write. */
   private scheduleStep(): void {
     if (this.isBusy) return;
     this.isBusy = true;
-    if (this.failureCount === 0 || this.finalWrite !== undefined) runInNextTask(() => this.runStep());
-    else this.retryTimer.start(drawBackoffMs(this.failureCount), () => this.runStep());
+    const queueStep = () => this.runInOwnTask(() => this.runStep());
+    if (this.failureCount === 0 || this.finalWrite !== undefined) runInNextTask(queueStep);
+    else this.retryTimer.start(drawBackoffMs(this.failureCount), queueStep);
   }
 
   private async runStep(): Promise<void> {
