@@ -345,14 +345,7 @@ export class CurlewClient {
           this.reportFailure(request, error, rejectPromise);
           if (update) this.liveStore.removeOptimisticUpdate(update);
         });
-      const request: Request = this.requests.insertRequest({
-        body,
-        byteCount,
-        timeoutMs,
-        canRetry,
-        resolve,
-        reject,
-      });
+      const request = this.requests.insertRequest({ body, byteCount, timeoutMs, canRetry, resolve, reject });
       if (update)
         this.liveStore.addOptimisticUpdate(update, { id: request.id, mayHaveRun: () => mayHaveRun(request) });
       this.transport.checkForSuspension();
@@ -367,22 +360,13 @@ export class CurlewClient {
   }
 
   /** A saved mutation is `not_executed` only once its slot says so, since the next client would otherwise send it. */
-  private async reportFailure(
-    request: Request,
-    cause: CurlewError,
-    reject: (error: CurlewError) => void,
-  ): Promise<void> {
+  private async reportFailure(request: Request, cause: CurlewError, reject: Request["reject"]) {
     let error = cause;
-    if (
-      this.persistence &&
-      isRetriedMutation(request) &&
-      cause.outcome === "not_executed" &&
-      cause.seq === undefined
-    ) {
-      const isOfSavedSubject =
-        this.isSubjectConfirmed || this.subject === undefined || cause.code !== "invalid_token";
-      const mutation = isOfSavedSubject ? captureMutation(request) : null;
-      error = await this.persistence.saveFailure(request.id, mutation, cause);
+    const isNotExecuted = cause.outcome === "not_executed" && cause.seq === undefined;
+    if (this.persistence && isRetriedMutation(request) && isNotExecuted) {
+      // The mutation of another subject than the saved state's leaves the slot at once.
+      const isKept = this.isSubjectConfirmed || this.subject === undefined || cause.code !== "invalid_token";
+      error = await this.persistence.saveFailure(request.id, isKept ? captureMutation(request) : null, cause);
     }
     this.reportOutcome(request, () => reject(error));
   }

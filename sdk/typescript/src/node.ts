@@ -3,10 +3,9 @@
 import { WebSocket } from "ws";
 import { CurlewClient as PortableClient } from "./client.ts";
 import { type ClientOptions, overrideOptions } from "./options.ts";
-import { type ClientStorage, isKeyValueStorage, ClientStore as PortableStore } from "./store.ts";
+import { type ClientStorage, ClientStore as PortableStore } from "./store.ts";
 import { runExclusivelyOnMachine } from "./store-file-locks.ts";
 import { FileStorage, FileStore } from "./store-files.ts";
-import { KeyValueStore } from "./store-key-value.ts";
 import type { SlotStore } from "./stored-value.ts";
 
 export * from "./index.ts";
@@ -16,8 +15,7 @@ export { FileStorage };
 export class ClientStore<AppState = unknown> extends PortableStore<AppState> {
   protected static override createSlotStore(storage: ClientStorage, key: string): SlotStore {
     if (storage instanceof FileStorage) return new FileStore(storage, key);
-    if (isKeyValueStorage(storage)) return new KeyValueStore(storage, key, runExclusivelyOnMachine);
-    return PortableStore.createSlotStore(storage, key);
+    return PortableStore.createSlotStore(storage, key, runExclusivelyOnMachine);
   }
 }
 

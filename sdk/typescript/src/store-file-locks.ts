@@ -21,8 +21,7 @@ export function hashKey(key: string): string {
 export async function acquireFileLock(path: string): Promise<ReleaseLock | undefined> {
   // Node has no file locks. A program without `persistence` never loads the addon.
   const addon: { tryLock(fd: number): boolean } = await import(ADDON_NAME).catch((cause) => {
-    const message = `persistence needs the addon ${ADDON_NAME}: install it, and on Linux use glibc`;
-    throw new Error(message, { cause });
+    throw new Error(`persistence needs the addon ${ADDON_NAME}, and on Linux glibc`, { cause });
   });
   const file = await open(path, "a", 0o600);
   let isLocked = false;
@@ -46,7 +45,5 @@ export const runExclusivelyOnMachine: RunExclusively = (key, action) =>
       if (releaseLock) return action().finally(releaseLock);
       await sleep(LOCK_POLL_MS);
     }
-    throw new Error(
-      `another process has been writing key ${key} for ${LOCK_TIMEOUT_MS} ms: use a FileStorage`,
-    );
+    throw new Error(`another process has locked key ${key} for ${LOCK_TIMEOUT_MS} ms: use a FileStorage`);
   });

@@ -17,11 +17,8 @@ const APPEND_FLAGS = constants.O_WRONLY | constants.O_APPEND;
 
 /** Names the directory, on a local file system, in which `ClientStore` keeps its files. */
 export class FileStorage {
-  readonly directory: string;
-
-  constructor(directory: string) {
+  constructor(readonly directory: string) {
     if (!directory) throw new TypeError(`directory is ${JSON.stringify(directory)}, expected a path`);
-    this.directory = resolve(directory);
   }
 }
 
@@ -79,7 +76,7 @@ export class FileStore implements SlotStore {
   private remainingLength = 0;
 
   constructor(storage: FileStorage, key: string) {
-    this.directory = join(storage.directory, hashKey(key));
+    this.directory = resolve(storage.directory, hashKey(key));
   }
 
   async lockSlot(id: string, isNew: boolean): Promise<ReleaseLock | undefined> {

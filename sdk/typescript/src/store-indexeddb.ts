@@ -7,7 +7,7 @@
 // A key has at most one generation, which is random. It lets a page delete, without a read, exactly what it has seen.
 
 import { createSessionId, host, Timer } from "./platform.ts";
-import { acquireSlotLock, getWebLocks, type ReleaseLock } from "./store-locks.ts";
+import { acquireLock, getWebLocks, type ReleaseLock } from "./store-locks.ts";
 import { formatSlots, parseSlots } from "./store-text.ts";
 import type { Slot, SlotHeader, SlotStore, SlotWrite } from "./stored-value.ts";
 import { listExpectedRevisions } from "./stored-value.ts";
@@ -122,7 +122,7 @@ export class IndexedDbStore implements SlotStore {
   ) {}
 
   lockSlot(id: string): Promise<ReleaseLock | undefined> {
-    return acquireSlotLock(indexedDB, this.key, id);
+    return acquireLock(indexedDB, `curlew slot ${id} ${this.key}`);
   }
 
   listSlotIds(): Promise<string[]> {

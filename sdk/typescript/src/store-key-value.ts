@@ -1,6 +1,6 @@
 // The store for React Native and other key-value storages. All slots of a key are one value, so a write is atomic.
 
-import { acquireSlotLock, getWebLocks, type ReleaseLock, type RunExclusively } from "./store-locks.ts";
+import { acquireLock, getWebLocks, type ReleaseLock, type RunExclusively } from "./store-locks.ts";
 import { formatSlots, parseSlots } from "./store-text.ts";
 import type { Slot, SlotHeader, SlotStore, SlotWrite } from "./stored-value.ts";
 import { applyWrites, listExpectedRevisions } from "./stored-value.ts";
@@ -22,7 +22,7 @@ export class KeyValueStore implements SlotStore {
   ) {}
 
   lockSlot(id: string): Promise<ReleaseLock | undefined> {
-    return acquireSlotLock(this.storage, this.key, id);
+    return acquireLock(this.storage, `curlew slot ${id} ${this.key}`);
   }
 
   async listSlotIds(): Promise<string[]> {

@@ -23,13 +23,8 @@ function requestWebLock(locks: LockManager, name: string): Promise<ReleaseLock |
   });
 }
 
-/** Implements `SlotStore.lockSlot`. */
-export async function acquireSlotLock(
-  storage: object,
-  key: string,
-  id: string,
-): Promise<ReleaseLock | undefined> {
-  const name = `curlew slot ${id} ${key}`;
+/** Resolves with `undefined` if another client holds the lock. */
+export async function acquireLock(storage: object, name: string): Promise<ReleaseLock | undefined> {
   const locks = getWebLocks();
   if (locks === undefined) {
     const lockedNames = lockedNamesByStorage.get(storage) ?? new Set();
@@ -56,7 +51,7 @@ export async function acquireSlotLock(
 /** Runs the actions of `key` one at a time, whatever their storage, since two objects may wrap the same one. */
 export const runExclusively: RunExclusively = (key, action) => {
   const locks = getWebLocks();
-  // Released libraries use the same name.
+  // Older libraries use the same name.
   if (locks) return locks.request(`curlew update ${JSON.stringify(key)} `, {}, action);
   const result = (lastActionsByKey.get(key) ?? Promise.resolve()).then(action);
   const forgetKey = () => lastActionsByKey.get(key) === lastAction && lastActionsByKey.delete(key);

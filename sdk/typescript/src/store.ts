@@ -1,5 +1,5 @@
 // Selects the store for a storage, and reads what a new client starts from.
-// biome-ignore-all lint/complexity/noThisInStatic: the Node entry has a subclass of `ClientStore`.
+// biome-ignore-all lint/complexity/noThisInStatic: Node has a subclass.
 
 import { createSessionId, host } from "./platform.ts";
 import { getLocalStorage, IndexedDbStore } from "./store-indexeddb.ts";
@@ -10,8 +10,7 @@ import type { SavedState, SlotStore } from "./stored-value.ts";
 import { decodeValue, encodeValue, TOMBSTONE_PREFIX } from "./stored-value.ts";
 
 /** `indexedDB`, a key-value storage, or in Node a `FileStorage`. */
-export type ClientStorage =
-  { open(name: string): unknown } | KeyValueStorage | { readonly directory: string };
+export type ClientStorage = { open(name: string): unknown } | KeyValueStorage | { directory: string };
 
 /** What earlier clients saved under one key, and where one new client saves. */
 export class ClientStore<AppState = unknown> {
@@ -38,12 +37,16 @@ export class ClientStore<AppState = unknown> {
     await slotStore.replaceSlots({ id, revision: 1, savedMs: 0, queuedMs: 0, isClosed: true, state });
   }
 
-  protected static createSlotStore(storage: ClientStorage, key: string): SlotStore {
+  protected static createSlotStore(
+    storage: ClientStorage,
+    key: string,
+    runWrite = runExclusively,
+  ): SlotStore {
     if (host.indexedDB && storage === host.indexedDB) return new IndexedDbStore(key, false);
-    if (!isKeyValueStorage(storage))
+    if (!("getItem" in Object(storage) && "setItem" in storage))
       throw new TypeError("storage must be indexedDB, a FileStorage, or an object with getItem and setItem");
     if (host.indexedDB && storage === getLocalStorage()) return new IndexedDbStore(key, true);
-    return new KeyValueStore(storage, key, runExclusively);
+    return new KeyValueStore(storage, key, runWrite);
   }
 
   /** What `captureState` returned for the last save, or `undefined` at the first start. */
@@ -58,9 +61,4 @@ export class ClientStore<AppState = unknown> {
     this.slot = undefined;
     return { state, slot };
   }
-}
-
-export function isKeyValueStorage(storage: unknown): storage is KeyValueStorage {
-  const { getItem, setItem } = (storage ?? {}) as Partial<KeyValueStorage>;
-  return typeof getItem === "function" && typeof setItem === "function";
 }

@@ -29,13 +29,10 @@ export interface SavedState {
   appState?: unknown;
 }
 
-export interface SlotRevision {
+export interface SlotHeader {
   id: string;
   /** The number of writes to the slot. A slot that does not exist has revision 0. */
   revision: number;
-}
-
-export interface SlotHeader extends SlotRevision {
   /** The device's time of the last write. A new client starts from the `state` of the latest slot. */
   savedMs: number;
   /** The device's time since which the slot has had mutations. Slots are adopted in this order. */
@@ -56,7 +53,7 @@ export interface SlotWrite {
   /** A `text` of `null` deletes the mutation. */
   changes: [requestId: number, text: string | null][];
   /** The slots to delete, whose mutations are among `changes`. */
-  adoptedSlots: SlotRevision[];
+  adoptedSlots: Pick<SlotHeader, "id" | "revision">[];
 }
 
 /** The slots of one key. */
@@ -77,7 +74,7 @@ export interface SlotStore {
   replaceSlots(header: SlotHeader): Promise<void>;
 }
 
-export function listExpectedRevisions({ header, adoptedSlots }: SlotWrite): SlotRevision[] {
+export function listExpectedRevisions({ header, adoptedSlots }: SlotWrite): SlotWrite["adoptedSlots"] {
   return [{ id: header.id, revision: header.revision - 1 }, ...adoptedSlots];
 }
 
