@@ -25,20 +25,34 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
         time.sleep(0.05)
 
 
-def create_session() -> requests.Session:
+def create_session(ca_file: str | None = None) -> requests.Session:
     """Returns a session that ignores the environment's proxy settings."""
     session = requests.Session()
-    session.trust_env = False
+    session.trust_env, session.verify = False, ca_file or True
     return session
 
 
+def create_certificates(directory: Path, host: str) -> None:
+    """Writes ca.pem, and cert.pem and key.pem for `host`."""
+    request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+    authority = "-subj /CN=authority -keyout ca.key -out ca.pem -addext keyUsage=keyCertSign"
+    server = "-subj /CN=node -keyout key.pem -out cert.pem -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE"
+    for flags in (authority, f"{server} -addext subjectAltName=IP:{host},DNS:curlew.internal"):
+        subprocess.run(f"{request} {flags}".split(), cwd=directory, check=True)
+
+
 class Cluster:
-    def __init__(self, directory: Path, node_count: int) -> None:
+    def __init__(self, directory: Path, node_count: int, uses_tls: bool = False) -> None:
         self.directory = directory
         # A random loopback address, so that no other program takes the port of a stopped node.
         self.host = "127." + ".".join(str(random.SystemRandom().randint(2, 254)) for _ in range(3))
         self.addresses = [f"{self.host}:{FIRST_CLIENT_PORT + index}" for index in range(node_count)]
-        self.urls = [f"http://{address}" for address in self.addresses]
+        self.urls = [f"{'https' if uses_tls else 'http'}://{address}" for address in self.addresses]
+        self.ca_file = f"{directory}/ca.pem" if uses_tls else None
+        self.node_flags = ["--query-threads=2", "--speculation-threads=2"]
+        if uses_tls:
+            create_certificates(directory, self.host)
+            self.node_flags += [f"--tls-cert={directory}/cert.pem", f"--tls-key={directory}/key.pem"]
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.secret_file = directory / "secret"
         self.secret_file.touch(mode=0o600)
@@ -48,7 +62,7 @@ class Cluster:
         peers = [f"n{peer}={self.host}:{FIRST_PEER_PORT + peer}" for peer in range(len(self.urls))]
         arguments = [f"--name=n{index}", f"--data-dir={self.directory}/n{index}", f"--peers={','.join(peers)}"]
         arguments += [f"--listen={self.addresses[index]}", f"--peer-listen={self.host}:{FIRST_PEER_PORT + index}"]
-        arguments += [f"--secret-file={self.secret_file}", "--query-threads=2", "--speculation-threads=2"]
+        arguments += [f"--secret-file={self.secret_file}", *self.node_flags]
         self.processes[index] = subprocess.Popen([BINARY, "node", *arguments])
 
     def stop_node(self, index: int, signal_number: signal.Signals) -> None:
@@ -57,12 +71,13 @@ class Cluster:
 
     def is_ready(self, index: int) -> bool:
         try:
-            return create_session().get(f"{self.urls[index]}/readyz", timeout=2).ok
+            return create_session(self.ca_file).get(f"{self.urls[index]}/readyz", timeout=2).ok
         except requests.RequestException:
             return False
 
     def try_command(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         flags = [f"--url={','.join(self.urls)}", f"--secret-file={self.secret_file}"]
+        flags += [f"--ca-file={self.ca_file}"] if self.ca_file else []
         return subprocess.run([BINARY, *arguments, *flags], capture_output=True, encoding="utf-8", timeout=TIMEOUT_S)
 
     def run_command(self, *arguments: str | Path) -> str:
