@@ -71,6 +71,18 @@ def read_event_text(lines: Iterator[str]) -> object:
 
 
 @with_each_reader
+def test_live_query_delivers_each_text_at_once_and_ends_cleanly(cluster: Cluster, read_lines: LineReader) -> None:
+    with read_lines(f"{cluster.urls[0]}/v1/watch/getLastText", {}) as lines:
+        results = (json.loads(line.removeprefix("data: "))["result"] for line in lines if '"result"' in line)
+        assert next(results) is None
+        for text in TEXTS:
+            post_text(cluster, text)
+            assert next(results) == text
+        cluster.processes[0].send_signal(signal.SIGTERM)
+        assert "event: unavailable" in list(lines)
+
+
+@with_each_reader
 def test_followed_log_delivers_each_text_at_once(cluster: Cluster, read_lines: LineReader) -> None:
     with read_lines(f"{cluster.urls[0]}/v1/log?follow=true", cluster.create_headers("admin")) as lines:
         records = (record for record in map(json.loads, lines) if record["procedure"] == "postText")

@@ -15,6 +15,11 @@ export const postText = mutation({
   },
 });
 
+export const getLastText = query({
+  access: "public",
+  handler: (ctx) => ctx.db.scan(posts, { order: "desc", limit: 1 })[0]?.text ?? null,
+});
+
 export const readAsStaff = query({ access: ["staff"], handler: () => null });
 
 export const throwError = query({

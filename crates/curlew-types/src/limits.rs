@@ -21,6 +21,8 @@ pub const MAX_TOKEN_BYTES: usize = 8 * KIB;
 pub const MAX_ROOMS_PER_CONNECTION: usize = 4096;
 /// The live queries of one connection.
 pub const MAX_WATCHES_PER_CONNECTION: usize = 4096;
+/// The size of their results together.
+pub const MAX_WATCHED_BYTES_PER_CONNECTION: usize = 32 * MIB;
 /// The live queries of one subject on one node.
 pub const MAX_WATCHES_PER_SUBJECT: usize = 16_384;
 /// Their memory: requests, results and read sets. A shared result counts for only one of its watchers.

@@ -28,3 +28,4 @@ mod support;
 mod tasks;
 mod tls;
 mod verdicts;
+mod watch_frames;

@@ -8,9 +8,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::MAX_WATCHED_BYTES_PER_CONNECTION;
 use curlew_protocol::watch_link::Binding;
 use curlew_types::Seq;
+use curlew_types::limits::MAX_WATCHED_BYTES_PER_CONNECTION;
 
 use super::encoding::{FrameKind, FrameWriter, Update};
 use super::evaluations::Evaluations;

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::watch_link::{Binding, MAX_WATCH_LAG_MS, Round, WatchRequest, WatchResponse};
-use curlew_types::limits::MAX_WATCHES_PER_CONNECTION;
+use curlew_types::limits::{MAX_WATCHED_BYTES_PER_CONNECTION, MAX_WATCHES_PER_CONNECTION};
 use curlew_types::{Auth, CallError, Cursor, Position, Seq, SystemCode};
 use slotmap::{SecondaryMap, new_key_type};
 
@@ -37,7 +37,6 @@ use crate::GatewayConfig;
 use crate::input_pool::Reservation;
 use crate::validation::check_limit;
 
-const MAX_WATCHED_BYTES_PER_CONNECTION: usize = 32 << 20;
 const MAX_LAG: Duration = Duration::from_millis(MAX_WATCH_LAG_MS);
 /// How long a large whole result waits while the outboxes are short of memory.
 const OUTPUT_RETRY_DELAY: Duration = Duration::from_millis(50);

@@ -104,7 +104,21 @@ impl Caller {
 
     /// Like [`Self::open_events`], but reads no event.
     pub fn request_events(&self, query: &str, headers: &[(&str, &str)]) -> Result<EventStream, CallResponse> {
-        let response = self.send_request(self.client.get(format!("{}/v1/events?{query}", self.url)), headers);
+        self.open_stream(self.client.get(format!("{}/v1/events?{query}", self.url)), headers)
+    }
+
+    /// Opens `/v1/watch/{name}`, or returns the refusal.
+    pub fn open_watch(&self, name: &str, arguments: &Value) -> Result<EventStream, CallResponse> {
+        let request = self.client.get(format!("{}/v1/watch/{name}", self.url));
+        self.open_stream(request.query(&[("args", arguments.to_string())]), &[])
+    }
+
+    fn open_stream(
+        &self,
+        request: RequestBuilder,
+        headers: &[(&str, &str)],
+    ) -> Result<EventStream, CallResponse> {
+        let response = self.send_request(request, headers);
         if !response.status().is_success() {
             return Err(CallResponse::read(response));
         }
