@@ -72,7 +72,7 @@ impl Consensus {
             .peers
             .get_views_since(self.now.saturating_sub(CATCH_UP_RETENTION_TIMEOUT)))
         .filter(|(_, view)| view.report.is_participating() && self.membership.contains_id(view.sender.id))
-        .map(|(_, view)| view.report.commit_index)
+        .map(|(_, view)| view.report.commit.index)
         .min()
         .unwrap_or(u64::MAX)
         .max(log.find_index_retaining(retention_bytes.saturating_add(MAX_CATCH_UP_RETENTION_BYTES)));

@@ -285,7 +285,7 @@ impl Consensus {
             && (self.run_time >= applier.waiting_since + stall_timeout * 2
                 || self.get_log().count_bytes(applier.emitted_index, self.get_commit_index())
                     > MAX_UNAPPLIED_BYTES);
-        if is_applier_behind || self.is_disk_stalled() {
+        if is_applier_behind || self.is_disk_stalled() || self.explain_unconfirmed_cluster().is_some() {
             self.report_stall();
         }
     }

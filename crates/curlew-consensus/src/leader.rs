@@ -119,7 +119,7 @@ impl Consensus {
         let cause = match &self.leadership {
             _ if led_term.is_some() => "a majority voted for this node",
             Some(leadership) if leadership.has_lost_appends => {
-                "a majority answers heartbeats, but gets no entries"
+                "a majority answers heartbeats, but no majority gets entries"
             }
             Some(leadership) if leadership.is_handing_over => "this node handed over",
             Some(leadership) if leadership.term < self.raft.term => "another node started an election",
@@ -254,11 +254,11 @@ impl Consensus {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.followers.retain(|id, _| self.membership.contains_id(*id));
         let started_at = leadership.started_at;
-        if self.run_time >= started_at + self.get_check_quorum_timeout()
-            && !self.membership.has_quorum(|id, _| self.is_responsive(id))
-        {
+        let is_established = self.run_time >= started_at + self.get_check_quorum_timeout();
+        if is_established && !self.membership.has_quorum(|id, _| self.is_responsive(id)) {
             self.become_follower(self.raft.term, raft::INVALID_ID);
-        } else if self.are_appends_lost()
+        } else if is_established
+            && self.are_appends_lost()
             && let Some(leadership) = &mut self.leadership
         {
             leadership.has_lost_appends = true;
@@ -275,10 +275,12 @@ impl Consensus {
         }
     }
 
-    /// Returns whether the followers that answer heartbeats but get no entries are a quorum. No handover reaches
-    /// them, and they can elect another leader once the heartbeats stop.
+    /// Returns whether this leader cannot commit, because too few of the followers that answer heartbeats get entries.
+    /// No handover reaches the others, and they refuse every candidate until the heartbeats stop.
     fn are_appends_lost(&self) -> bool {
-        self.membership.has_quorum(|id, _| self.get_append_state(id) == Some(AppendState::Overdue))
+        !(self.membership).has_quorum(|id, _| {
+            self.is_responsive(id) && self.get_append_state(id) != Some(AppendState::Overdue)
+        })
     }
 
     /// Returns whether no quorum has the whole log, but one will if the appends that are not yet overdue arrive.

@@ -289,7 +289,10 @@ pub(crate) struct Report {
     pub term: u64,
     /// The history and position of the sender's last entry.
     pub log_end: (History, LogPosition),
-    pub commit_index: u64,
+    /// The history that the sender belongs to. Its log may still end in an ancestor.
+    pub history: Option<History>,
+    /// The last entry that the sender knows to be committed in `history`.
+    pub commit: LogPosition,
     /// The sender's last entry that is committed or has data.
     pub last_significant: LogPosition,
     pub checkpoint_index: u64,

@@ -213,7 +213,11 @@ impl Consensus {
             is_forked: self.rejoin.is_forked,
             term: self.raft.term,
             log_end: (log_history, self.get_log().get_last()),
-            commit_index: self.get_commit_index(),
+            history: self.get_own_history(),
+            commit: self
+                .get_log()
+                .get_position(self.get_commit_index())
+                .expect("the commit index is within the log"),
             last_significant: self.get_log().find_last_nonempty(self.get_commit_index()),
             checkpoint_index: self.catch_up.checkpoint_index,
             replacement: self.catch_up.replacement,
@@ -353,26 +357,38 @@ impl Consensus {
             && history.cluster_id != self.newest_membership.history.cluster_id
     }
 
-    /// Returns a configured peer of another cluster, if `--peers` is meant for that cluster and not for this node's
-    /// data directory: most of its names answer for one cluster that lists this node, or at least half of them are
-    /// unknown to this node's cluster. A peer's last report counts however old it is.
-    pub(crate) fn find_intended_cluster_peer(&self) -> Option<&NodeName> {
+    /// Returns why `--peers` may be meant for another cluster than this node's data directory. A peer's last report
+    /// counts however old it is.
+    pub(crate) fn explain_unconfirmed_cluster(&self) -> Option<String> {
+        self.get_cluster_id()?;
         let (peers, newest) = (&self.config.peers, &self.newest_membership);
-        let is_known = |name: &NodeName| newest.has_had_name(name);
-        let foreign_views =
-            self.peers.views.iter().filter(|(name, view)| self.is_foreign(view) && peers.contains_key(*name));
-        let find_listing_cluster =
-            |view: &View| view.report.membership.as_ref()?.find_cluster_id(&self.config.name);
-        let has_most_peers = |cluster_id: u64| {
-            foreign_views.clone().filter(|(_, view)| find_listing_cluster(view) == Some(cluster_id)).count()
-                * 2
-                > peers.len()
+        let listing_clusters = (self.peers.views.iter())
+            .filter(|(name, view)| self.is_foreign(view) && peers.contains_key(*name))
+            .filter_map(|(name, view)| {
+                Some((name, view.report.membership.as_ref()?.find_cluster_id(&self.config.name)?))
+            });
+        let has_most_peers = |cluster_id| {
+            2 * listing_clusters.clone().filter(|(_, other)| *other == cluster_id).count() > peers.len()
         };
-        let (name, _) = foreign_views.clone().find(|(name, view)| {
-            find_listing_cluster(view).is_some_and(has_most_peers)
-                || (!is_known(name) && peers.keys().filter(|name| is_known(name)).count() * 2 <= peers.len())
-        })?;
-        Some(name)
+        if let Some((peer, _)) = listing_clusters.clone().find(|(_, cluster_id)| has_most_peers(*cluster_id))
+        {
+            return Some(format!(
+                "its data directory is of another cluster than {peer} in --peers; correct --peers, \
+                 or empty the data directory to make it join"
+            ));
+        }
+        let unconfirmed_names = peers.keys().filter(|name| {
+            **name != self.config.name
+                && !newest.has_had_name(name)
+                && self.peers.views.get(*name).is_none_or(|view| self.is_foreign(view))
+        });
+        (!newest.is_empty() && 2 * unconfirmed_names.clone().count() >= peers.len()).then(|| {
+            format!(
+                "no answer from {}, which --peers lists and this node's membership lacks, confirms its cluster, so its \
+                 data directory may be old or another cluster's; start them, correct --peers, or empty the directory",
+                Vec::from_iter(unconfirmed_names.map(|name| &**name)).join(", ")
+            )
+        })
     }
 
     /// Returns how many names in `--peers` answer with data of the cluster of `membership`.

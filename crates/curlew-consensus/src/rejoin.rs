@@ -177,9 +177,22 @@ impl Consensus {
         unknown_names.filter(|name| !has_majority && !views.contains_key(*name)).collect()
     }
 
-    /// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old,
-    /// it has forgotten entries that it acknowledged, so at first it goes by the logs of all voters that answer.
+    /// Returns a peer that answers, and reports a committed position after `last`.
+    pub(crate) fn find_later_commit(&self, last: LogPosition) -> Option<&NodeName> {
+        let mut reports = self.get_recent_views().map(|(name, view)| (name, &view.report));
+        let is_later = |report: &Report| {
+            report.commit > last && !report.is_forked && report.history == self.get_own_history()
+        };
+        reports.find_map(|(name, report)| is_later(report).then_some(name))
+    }
+
+    /// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old, it
+    /// has forgotten entries that it acknowledged. So it never votes for a log behind a reported commit, which cannot
+    /// win without a rollback. Holders may not know of a commit, so at first it goes by the voters' whole logs too.
     pub(crate) fn may_support_log(&self, last: LogPosition) -> bool {
+        if self.find_later_commit(last).is_some() {
+            return false;
+        }
         self.run_time >= self.rejoin.unconfirmed_until
             || (self.get_recent_views().map(|(_, view)| view))
                 .filter(|view| view.report.is_participating() && self.membership.is_voter(view.sender.id))

@@ -18,7 +18,7 @@ use crate::seal::Seal;
 impl Consensus {
     /// Returns the state as of the latest input. It does not allocate while the node is ready.
     pub fn get_status(&self) -> Status {
-        let may_serve = self.find_intended_cluster_peer().is_none();
+        let may_serve = self.explain_unconfirmed_cluster().is_none();
         let is_ambiguous = self.explain_cluster_ambiguity().is_some();
         let membership = if is_ambiguous { Arc::default() } else { Arc::clone(&self.newest_membership) };
         Status {
@@ -101,10 +101,7 @@ impl Consensus {
         let newest = &self.newest_membership;
         let reason = match self.condition {
             _ if self.is_removed() => "this node was removed from the cluster".to_owned(),
-            _ if let Some(peer) = self.find_intended_cluster_peer() => format!(
-                "its data directory is of another cluster than {peer} in --peers; correct --peers, \
-                 or empty the data directory to make it join"
-            ),
+            _ if let Some(reason) = self.explain_unconfirmed_cluster() => reason,
             _ if let Some(seal) = self.find_blocking_seal() => self.explain_seal(seal),
             _ if self.rejoin.is_forked && !self.seal.is_sealed() => format!(
                 "its log contradicts the cluster's, because a disk was rolled back; it may hold acknowledged writes \
@@ -205,7 +202,12 @@ impl Consensus {
         let foreign_names = self.list_foreign_names().join(", ");
         let survey = Survey::new(&views, &self.newest_membership, self.list_incompatible_names());
         match survey.choose_founder(None) {
-            _ if survey.has_working_epoch() => "waiting for a leader".to_owned(),
+            _ if survey.has_working_epoch() => match self.find_later_commit(self.get_log().get_last()) {
+                Some(holder) => {
+                    format!("waiting for a leader that has the entries which {holder} reports as committed")
+                }
+                None => "waiting for a leader".to_owned(),
+            },
             _ if let Err(error) = survey.check_readability() => error.to_string(),
             _ if !foreign_names.is_empty() => format!(
                 "no intact majority is reachable, and another cluster's data is on {foreign_names}; \

@@ -123,6 +123,8 @@ fn forgotten_vote_is_void_once_the_fence_commits() {
         .extend([leader, a, b].into_iter().flat_map(|other| [(target, other), (other, target)]));
     cluster.filter = Box::new(move |from, to, message| match message {
         Some(GroupMessage::VoteRequest { .. }) if to == a => Route::Hold,
+        // A report of the fence's commit would make `a` ignore the request.
+        None if to == a => Route::Drop,
         Some(_) if (from == candidate || to == candidate) && from != target && to != target => Route::Drop,
         _ => Route::Deliver,
     });

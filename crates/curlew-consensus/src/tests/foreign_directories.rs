@@ -75,16 +75,37 @@ fn recovery_forgets_stopped_peers_of_another_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sole voter of another cluster serves while its peers are silent")]
 fn sole_voter_of_another_cluster_does_not_serve_while_its_peers_are_silent() {
-    let (other, mut cluster) = (start_sole_voter(), Cluster::start(3, 1));
-    cluster.accepts_data_loss = true;
-    cluster.isolate(&[0]);
-    start_on_foreign_directory(&mut cluster, &other, 0);
-    assert!(
-        !cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)),
-        "known issue: a sole voter of another cluster serves while its peers are silent"
-    );
+    check_unknown_silent_peers_prevent_service(start_sole_voter());
+}
+
+#[test]
+fn node_that_reaches_another_cluster_does_not_serve_it_while_its_peers_are_silent() {
+    check_unknown_silent_peers_prevent_service(Cluster::start(3, 2));
+}
+
+/// Restarts n0 with `--peers` of which only its own name is a member, and then with one further member.
+fn check_unknown_silent_peers_prevent_service(mut cluster: Cluster) {
+    let cluster_id = get_cluster_id(&cluster, 0);
+    for peer_indexes in [&[0, 7, 8][..], &[0, 1, 7, 8]] {
+        cluster.nodes[0].peers =
+            peer_indexes.iter().map(|&peer| (get_name(peer), format!("host{peer}"))).collect();
+        cluster.restart(0);
+        let is_serving = |cluster: &Cluster| {
+            let status = cluster.get_status(0);
+            cluster.is_ready(0) || status.has_majority || status.cluster_id == Some(cluster_id)
+        };
+        assert!(!cluster.run_until(seconds(10), is_serving));
+        assert!(get_reason(&cluster, 0).contains("no answer from n7, n8"));
+    }
+}
+
+/// A limit: the directory of another cluster with the same names equals this one.
+#[test]
+fn recovered_sole_voter_serves_after_a_restart_while_its_lost_members_are_silent() {
+    let mut cluster = start_sole_voter();
+    cluster.restart(0);
+    assert!(cluster.run_until(seconds(4), |cluster| cluster.is_ready(0)));
 }
 
 fn get_cluster_id(cluster: &Cluster, index: usize) -> u64 {

@@ -38,6 +38,28 @@ fn old_disk_elects_no_older_log_than_those_that_answer() {
 }
 
 #[test]
+fn old_disk_never_elects_a_log_behind_a_commit_that_a_holder_with_a_stalled_disk_reports() {
+    let (mut cluster, [holder, old, behind]) = start_cluster();
+    (0..3).for_each(|index| cluster.kill(index));
+    let image = cluster.nodes[old].capture_image();
+    [holder, old].into_iter().for_each(|index| cluster.restart(index));
+    cluster.commit(5);
+    cluster.run_for(milliseconds(100));
+    cluster.commit(1);
+    cluster.kill(old);
+    cluster.restart(holder);
+    // It would otherwise expose the old disk.
+    cluster.call(holder, |consensus, _| consensus.peers.sync_records.clear());
+    cluster.nodes[holder].sync_latency = seconds(40);
+    roll_back(&mut cluster, old, &image);
+    cluster.restart(behind);
+    assert!(!cluster.run_until(seconds(30), |cluster| cluster.find_leader().is_some()));
+    assert!(get_reason(&cluster, old).contains(&format!("n{holder} reports as committed")));
+    cluster.nodes[holder].sync_latency = milliseconds(1);
+    cluster.wait_until_converged();
+}
+
+#[test]
 fn newest_log_that_cannot_win_only_delays_the_election() {
     let (mut cluster, [leader, ..]) = start_cluster::<3>();
     cluster.isolate(&[leader]);

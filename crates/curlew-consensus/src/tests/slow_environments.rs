@@ -158,22 +158,44 @@ fn leadership_leaves_a_zone_whose_entries_do_not_arrive_elsewhere() {
 }
 
 #[test]
-fn leader_whose_entries_do_not_arrive_stays_if_its_followers_are_no_quorum() {
+fn leader_that_cannot_commit_steps_down_and_returns_when_its_link_works() {
     let (mut cluster, [leader, follower, _]) = start_cluster::<3>();
     cluster.kill(follower);
     drop_entries_from(&mut cluster, leader);
-    run_load(&mut cluster, 20, |cluster| assert_eq!(cluster.find_leader(), Some(leader)));
+    cluster.propose(leader).unwrap();
+    assert!(cluster.run_until(seconds(6), |cluster| cluster.find_leader().is_none()));
+    cluster.heal();
+    assert!(cluster.run_until(seconds(6), Cluster::is_converged));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the leader stays")]
+fn three_nodes_commit_whenever_one_of_their_links_works() {
+    const WORKING: usize = 0;
+    const CUT: usize = 1;
+    for assignment in 0..27 {
+        // The state of the link between the two other nodes. The third state loses entries.
+        let states = [1, 3, 9].map(|divisor| assignment / divisor % 3);
+        let (mut cluster, _) = start_cluster::<3>();
+        let index = cluster.get_committed_index();
+        cluster.filter = Box::new(move |from, to, message| match (states[3 - from - to], message) {
+            (WORKING, _) => Route::Deliver,
+            (CUT, _) => Route::Drop,
+            (_, Some(GroupMessage::Append { entries, .. })) if !entries.is_empty() => Route::Drop,
+            _ => Route::Deliver,
+        });
+        run_load(&mut cluster, 10, |_| {});
+        assert_eq!(cluster.get_committed_index().0 > index.0 + 30, states.contains(&WORKING), "{states:?}");
+    }
+}
+
+#[test]
 fn leader_is_replaced_if_one_follower_is_cut_off_from_it_and_the_other_gets_no_entries() {
     let (mut cluster, [leader, follower, _]) = start_cluster::<3>();
     let index = cluster.get_committed_index();
     cluster.blocked_links.extend([(leader, follower), (follower, leader)]);
     drop_entries_from(&mut cluster, leader);
     run_load(&mut cluster, 30, |_| {});
-    assert!(cluster.get_committed_index() > index, "known issue: the leader stays");
+    assert!(cluster.get_committed_index() > index, "nothing commits:\n{}", cluster.describe());
 }
 
 #[test]
