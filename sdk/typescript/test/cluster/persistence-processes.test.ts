@@ -77,9 +77,11 @@ test("a process that is killed at each file operation loses and repeats nothing"
     return exit;
   };
   const exits: unknown[] = [];
-  while (!exits.includes(0))
+  // The number of operations varies with the batching of writes, so a whole group must run to its end.
+  while (exits.length === 0 || exits.slice(-6).includes("SIGKILL"))
     exits.push(...(await Promise.all(createRange(exits.length, 6).map(runUntilKilled))));
-  expect(exits.indexOf(0)).toBeGreaterThan(20);
+  const names = readFileSync(join(rootDirectory, "killed-operations"), "utf8").trim().split("\n");
+  expect(new Set(names)).toEqual(new Set(["writeFile", "partialWrite", "datasync", "rename", "sync", "rm"]));
 });
 
 test("a frozen process keeps its slot, and blocks no other", async () => {

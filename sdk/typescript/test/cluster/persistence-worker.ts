@@ -1,5 +1,6 @@
 // An application process for persistence-processes.test.ts. It appends consecutive values to one ledger.
 
+import { appendFileSync } from "node:fs";
 import files, { type FileHandle } from "node:fs/promises";
 import { syncBuiltinESMExports } from "node:module";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -32,14 +33,18 @@ const sendMessage = (message: WorkerMessage) => new Promise((resolve) => process
 /** Each change of a file is an operation, and a write is another after half of its text. */
 async function killAtOperation(killIndex: number): Promise<void> {
   let operationCount = 0;
-  const countOperation = () => operationCount++ === killIndex && process.kill(process.pid, "SIGKILL");
+  const countOperation = (name: string) => {
+    if (operationCount++ !== killIndex) return false;
+    appendFileSync(`${config.directory}/../killed-operations`, `${name}\n`);
+    return process.kill(process.pid, "SIGKILL");
+  };
   const file = await files.open(process.execPath);
   const prototype = Object.getPrototypeOf(file);
   await file.close();
   const { writeFile } = prototype;
   prototype.writeFile = async function (this: FileHandle, text: string) {
     await writeFile.call(this, text.slice(0, text.length >> 1));
-    countOperation();
+    countOperation("partialWrite");
     await writeFile.call(this, text.slice(text.length >> 1));
   };
   for (const [target, names] of [
@@ -48,7 +53,7 @@ async function killAtOperation(killIndex: number): Promise<void> {
   ])
     for (const name of names)
       target[name] = new Proxy(target[name], {
-        apply: (...call) => countOperation() || Reflect.apply(...call),
+        apply: (...call) => countOperation(name) || Reflect.apply(...call),
       });
   syncBuiltinESMExports();
 }
