@@ -56,6 +56,9 @@ Three alternating runs of `npx vitest run test/timing` on a 32-core Xeon at a lo
 
 A record for each mutation makes a save in the browser independent of the backlog. It costs about four times as much to adopt 10,000, once at a start. Committing such a backlog is also slower than before, by 17 to 130%, and that was not profiled.
 
+The persistence files have 1,208 lines in place of 1,246, with 1% more bytes, and their hooks in the rest of the client grew by about 70 lines. About 215 of the lines are the
+store and the locks for Node, which had none.
+
 ## Failures and wrong guesses
 
 - `fs-native-extensions` 1.6.0 crashes Node 20 with a segmentation fault when it is loaded. 1.5.5 works, and is pinned.
