@@ -27,6 +27,8 @@ export type Command =
   /** Queries `echo` with the language's own 64-bit integer and bytes, and prints the result's `big` as text. */
   | { op: "echo"; id: number; big: string; bytes: number[]; count: number }
   | { op: "join"; id: number; rooms: string[]; name: string; args: object }
+  /** Prints each snapshot that has a result or an error as an item, and the end of the watch as an error. */
+  | { op: "watch"; id: number; name: string; args: object }
   | { op: "leave"; id: number }
   /** With `null`, the provider fails. */
   | { op: "token"; token: string | null };
@@ -38,10 +40,22 @@ export interface ErrorReport {
   data?: unknown;
 }
 
+export interface SnapshotReport {
+  result?: unknown;
+  /** The code of what the query throws. */
+  error?: string;
+  seq: number;
+  isLive: boolean;
+}
+
 export type Output =
   | { type: "result"; id: number; result: unknown }
   | { type: "error"; id: number; error: ErrorReport }
-  | { type: "item"; id: number; item: { event: unknown } | { gap: string } | { removed: string } }
+  | {
+      type: "item";
+      id: number;
+      item: { event: unknown } | { gap: string } | { removed: string } | SnapshotReport;
+    }
   /** `detail` is the node's name, the reason for reconnecting, or the code of the closing error. */
   | { type: "state"; status: string; detail: string }
   | { type: "tokenRequest" };

@@ -1,6 +1,6 @@
 // The TypeScript client's driver. It runs in the suite's own process.
 
-import { type Codec, CurlewClient, type CurlewError, type Subscription } from "../../src/node.ts";
+import { type Codec, CurlewClient, type CurlewError, LiveQuery, type Subscription } from "../../src/node.ts";
 import type { Command, Driver, DriverConfig, Output } from "./driver.ts";
 import { tagValue, untagValue } from "./tagged-value.ts";
 
@@ -33,6 +33,10 @@ export function startTypeScriptDriver(
     if (status === "closed") emit({ type: "state", status, detail: state.error.code });
   });
 
+  function emitError(id: number, { source, code, outcome, data }: CurlewError): void {
+    emit({ type: "error", id, error: { source, code, outcome, data: writeValue(data) } });
+  }
+
   async function runRequest(command: Exclude<Command, { op: "token" }>): Promise<void> {
     const { id } = command;
     if (command.op === "leave") {
@@ -46,6 +50,18 @@ export function startTypeScriptDriver(
         onRemoved: ({ error }) => emit({ type: "item", id, item: { removed: error.code } }),
       });
       subscriptions.set(id, subscription);
+    } else if (command.op === "watch") {
+      const query = new LiveQuery(client, { name: command.name, args: readArguments(command.args) });
+      query.subscribe(() => {
+        const { status, result, seq = 0, error } = query.getSnapshot();
+        if (error === undefined) {
+          emit({ type: "item", id, item: { result: writeValue(result), seq, isLive: status === "live" } });
+        } else if (error.outcome === "rejected") {
+          emit({ type: "item", id, item: { error: error.code, seq, isLive: true } });
+        } else {
+          emitError(id, error);
+        }
+      });
     } else if (command.op === "echo") {
       const args = { big: BigInt(command.big), bytes: Uint8Array.from(command.bytes), count: command.count };
       const { big, bytes, count } = await client.query<typeof args>("echo", args);
@@ -62,9 +78,7 @@ export function startTypeScriptDriver(
   return {
     sendCommand(command) {
       if (command.op === "token") return tokenReceivers.shift()?.(command.token);
-      runRequest(command).catch(({ source, code, outcome, data }: CurlewError) =>
-        emit({ type: "error", id: command.id, error: { source, code, outcome, data: writeValue(data) } }),
-      );
+      runRequest(command).catch((error: CurlewError) => emitError(command.id, error));
     },
     stop: () => client.close(),
   };
