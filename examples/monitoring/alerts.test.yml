@@ -56,3 +56,15 @@ tests:
               summary: >-
                 The clock of n2 differs from cluster time by 30s.
                 Check NTP on every node: with two voters, the slower clock delays tasks and logins.
+  - name: the fingerprints of idempotency keys outgrow their budget
+    interval: 1m
+    input_series:
+      - { series: curlew_idempotency_window_seconds, values: "86400x20 7200x20" }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: CurlewShortIdempotencyWindow, exp_alerts: [] }
+      - eval_time: 40m
+        alertname: CurlewShortIdempotencyWindow
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: An idempotency key can run again after 2h 0m 0s. See docs/limits.md.

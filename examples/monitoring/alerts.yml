@@ -56,6 +56,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Calls are rejected with {{ $labels.code }}. See docs/limits.md."
+      - alert: CurlewShortIdempotencyWindow
+        expr: min(curlew_idempotency_window_seconds) < 86400
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "An idempotency key can run again after {{ $value | humanizeDuration }}. See docs/limits.md."
       - alert: CurlewSlowDisk
         expr: histogram_quantile(0.99, rate(curlew_stage_duration_seconds_bucket{stage="sync"}[5m])) > 0.05
         for: 5m

@@ -42,6 +42,7 @@ pub(crate) struct NodeMetrics {
     tasks: IntGaugeVec,
     table_rows: IntGaugeVec,
     state_bytes: IntGaugeVec,
+    key_window: Gauge,
     clock_offset: Gauge,
     elections: IntCounter,
     live_queries: IntGaugeVec,
@@ -124,6 +125,10 @@ impl NodeMetrics {
                 "kind",
                 "The memory of the replicated state.",
             ),
+            key_window: public.add_metric(Gauge::new(
+                "curlew_idempotency_window_seconds",
+                "For how long after its commit the budget for fingerprints keeps an idempotency key from running again.",
+            )),
             clock_offset: public.add_metric(Gauge::new(
                 "curlew_clock_offset_seconds",
                 "How far this node's wall clock is ahead of the lower median of the voters' clocks.",
@@ -289,11 +294,13 @@ impl MetricsObserver {
         metrics.tasks.with_label_values(&["failed"]).set(backlog.failed_count as i64);
         let overdue_ms = backlog.next_run_at_ms.map_or(0, |run_at_ms| time_ms.saturating_sub(run_at_ms));
         metrics.task_overdue.set(overdue_ms as f64 / 1e3);
+        metrics.key_window.set(version.estimate_key_window_ms() as f64 / 1e3);
         for (kind, size_bytes) in [
             ("data", version.data_bytes()),
             ("data_limit", version.size_limit().max_data_bytes.min(i64::MAX as u64)),
             ("outcomes", version.outcome_bytes()),
             ("large_outcomes", version.large_outcome_bytes()),
+            ("key_fingerprints", version.count_fingerprint_bytes()),
             ("history", version.history_bytes()),
         ] {
             metrics.state_bytes.with_label_values(&[kind]).set(size_bytes as i64);

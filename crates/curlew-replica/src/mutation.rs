@@ -179,6 +179,10 @@ impl Mutation {
             // A deploy is excepted, because it has no outcome until its backfill ends.
             let message = "the call was refused or overtaken, and a later call of its session has run";
             CallError::system(SystemCode::CallSkipped, message)
+        } else if version.is_key_used(self.auth.subject.as_deref(), &self.call_id) {
+            create_expiry_error(
+                "a call with this idempotency key has already run, and its outcome is no longer kept",
+            )
         } else if version.admit_call(&self.to_origin(), time_ms) == Admission::Expired {
             create_expiry_error("the call is too old to run, and its outcome is no longer kept")
         } else {

@@ -87,6 +87,8 @@ pub const CALL_TIMEOUT_MS: u64 = 10_000;
 pub const MAX_FORWARDED_CALL_AGE_MS: u64 = 30_000;
 /// How long after its commit a retry with the same idempotency key gets the stored outcome.
 pub const IDEMPOTENCY_WINDOW_MS: u64 = 10 * 60_000;
+/// How long after its commit an idempotency key does not run again, as far as the budget for its fingerprint allows.
+pub const USED_KEY_RETENTION_MS: u64 = 24 * 60 * 60_000;
 /// How long after its first send a session's call may run. Its outcome is kept for twice as long.
 pub const SESSION_RETENTION_MS: u64 = 60 * 60_000;
 /// A result or an error with more bytes is large. Clients acknowledge it, and it has a separate budget.

@@ -88,25 +88,6 @@ fn call_that_waited_briefly_runs_although_the_accept_queue_is_never_empty() {
     });
 }
 
-/// A proxy holds the first attempt, and connects only after the outcome of the second has expired.
-#[test]
-#[should_panic(expected = "known issue: an old attempt without Curlew-Sent-Ms commits again")]
-fn attempt_without_a_send_time_does_not_commit_after_its_outcome_has_expired() {
-    let gateway = TestGateway::start(|_| {});
-    let send_attempt = || {
-        let stream = gateway.connect();
-        write_text(&stream, &format_request(CALL, "Connection: close\r\n"));
-        HttpResponse::read(stream).into_json().1["seq"].as_u64()
-    };
-    let seq = send_attempt().unwrap();
-    assert_eq!(send_attempt(), Some(seq));
-    gateway.cluster.lock().outcomes.clear();
-    assert!(
-        send_attempt().is_none_or(|late_seq| late_seq == seq),
-        "known issue: an old attempt without Curlew-Sent-Ms commits again"
-    );
-}
-
 #[test]
 fn call_that_a_shard_held_for_too_long_does_not_run() {
     let gateway = start_gateway(|config| config.shard_count = 1);

@@ -22,6 +22,7 @@ mod power_loss_after_recovery;
 mod power_loss_after_removal;
 mod recovery_ahead_of_reports;
 mod refresh_during_revocation;
+mod retry_after_expiry;
 mod retry_after_narrowing_deploy;
 mod retry_with_expired_token;
 mod revocation_behind_partition;

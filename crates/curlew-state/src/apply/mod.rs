@@ -18,7 +18,7 @@ pub use self::pool::{MAX_APPLY_HELPER_COUNT, run_apply_helper};
 use self::report::list_applied_records;
 pub use self::report::{Applied, AppliedCall, AppliedRecord, AppliedTask};
 use self::tables::TableWriter;
-use crate::batch::{BatchView, OriginView};
+use crate::batch::{ApplyRules, BatchView, OriginView};
 use crate::history::HistoryWriter;
 use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
@@ -46,6 +46,7 @@ pub(crate) struct BatchSpan {
     /// How many expired outcomes, and how many expired events, the batch may remove. Batches are the same on
     /// every node, so their records can pool that work.
     expiry_budget: usize,
+    rules: ApplyRules,
 }
 
 impl BatchSpan {
@@ -57,6 +58,7 @@ impl BatchSpan {
             records: record_start..record_start + batch.records.len(),
             events: event_start..event_start + batch.events.len(),
             time_ms,
+            rules: batch.rules,
             expiry_budget: (batch.records.len() + batch.events.len()) * EXPIRY_STEPS_PER_ITEM
                 + time_records.count() * EXPIRY_STEPS_PER_TIME_RECORD,
         }
@@ -111,7 +113,7 @@ pub(crate) fn apply_writes(
             &mut || {
                 for span in spans {
                     outcomes.store_outcomes(&config, &batch.records[span.records.clone()]);
-                    outcomes.remove_expired(span.time_ms, span.expiry_budget);
+                    outcomes.remove_expired(&config, span.rules, span.time_ms, span.expiry_budget);
                 }
                 outcomes.trees.reclaim_memory();
             },

@@ -16,8 +16,6 @@ use crate::record::{Effect, Origin, Record};
 /// Version 5 has the same encoding, without [`Recurrence::Cron`](crate::Recurrence::Cron). Version 4 also lacks
 /// address groups.
 const FORMAT_VERSION: u8 = 6;
-/// Earlier versions have the same encoding. Their batches were applied by the rules of [`ApplyRules::Version3`].
-const MIN_CURRENT_RULES_VERSION: u8 = 4;
 /// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.
 const MIN_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 1 + 4 * 8;
@@ -33,17 +31,25 @@ pub struct BatchId {
 
 /// The rules by which a batch is applied. Its format version selects them, so that a stored log replays to the state
 /// that it first produced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum ApplyRules {
-    /// A backfill reads no extra rows for written ones, and failed tasks are evicted by the number of failures.
+    /// Like `Version5`. Also, a backfill reads no extra rows for written ones,
+    /// and failed tasks are evicted by the number of failures.
     Version3,
+    /// An idempotency key's expired outcome leaves no fingerprint.
+    Version5,
+    #[default]
     Current,
 }
 
 impl ApplyRules {
     /// Returns the rules of the encoded `batch`, whose header has been checked.
     pub(crate) fn from_batch(batch: &[u8]) -> Self {
-        if batch[0] < MIN_CURRENT_RULES_VERSION { Self::Version3 } else { Self::Current }
+        match batch[0] {
+            ..=3 => Self::Version3,
+            4 | 5 => Self::Version5,
+            _ => Self::Current,
+        }
     }
 }
 

@@ -104,6 +104,8 @@ pub(crate) struct EventView<'a> {
 /// overlay. Once `other_effects` is applied, the lists can therefore be applied in any order, or at the same time.
 #[derive(Default)]
 pub(crate) struct BatchView<'a> {
+    /// Those of its first batch.
+    pub(crate) rules: ApplyRules,
     pub(crate) records: Vec<RecordView<'a>>,
     pub(crate) row_writes: Vec<RowWrite<'a>>,
     pub(crate) task_writes: Vec<TaskWrite<'a>>,
@@ -178,6 +180,7 @@ pub(crate) fn decode_view(bytes: &[u8]) -> Result<BatchView<'_>, BatchError> {
     let (mut reader, rules) = (Reader(&bytes[HEADER_BYTES..]), ApplyRules::from_batch(bytes));
     let capacity = bytes.len().min(1 << 20) / TYPICAL_RECORD_BYTES;
     let mut batch = BatchView {
+        rules,
         records: Vec::with_capacity(capacity),
         row_writes: Vec::with_capacity(capacity),
         events: Vec::with_capacity(capacity),

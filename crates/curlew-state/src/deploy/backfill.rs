@@ -248,7 +248,7 @@ impl StagedDeploy {
         let mut progress = read_progress(trees).expect("a staged deploy has its progress");
         // Reading as many rows as the batch wrote ahead of the job keeps writes from prolonging it.
         let added_row_count =
-            if rules == ApplyRules::Current { self.count_rows_ahead(&progress.state, records) } else { 0 };
+            if rules == ApplyRules::Version3 { 0 } else { self.count_rows_ahead(&progress.state, records) };
         let (mut sizers, mut copier) = (RowSizers::new(current), TaskCopier::new(&self.plan));
         let mut is_changed = added_row_count > 0;
         for effect in records.iter().flat_map(|record| &record.effects) {

@@ -7,7 +7,7 @@ use curlew_types::{CallId, Epoch, Seq};
 
 use super::{
     Admission, Session, admit_call, admit_new_call, build_root_key, build_spilled_key, compute_expiry_ms,
-    split_value,
+    split_value, used_keys,
 };
 use crate::encoding::{Key, encode_value};
 use crate::store::{OUTCOMES_TREE, ReadStore, WriteStore, hash_key};
@@ -16,7 +16,8 @@ use crate::{CallOrigin, Overlay, Version};
 /// With a thousand records between a search and its use, about 6% of the searches are repeated needlessly.
 const ROOT_SLOT_COUNT: usize = 1 << 14;
 
-/// The expiry time of a root, and its session, which is the default for a call without one.
+/// The expiry time of a root, and its session, which is the default for a call without one. A fingerprint counts as
+/// a root that has expired.
 type Root = (u64, Session);
 
 /// What one version holds of a call's root.
@@ -48,7 +49,9 @@ fn find_slot_index(root_key: &[u8]) -> usize {
 }
 
 fn read_root(store: &impl ReadStore, root_key: &[u8], call_id: &CallId) -> Option<Root> {
-    let value = store.get(OUTCOMES_TREE, root_key)?;
+    let Some(value) = store.get(OUTCOMES_TREE, root_key) else {
+        return used_keys::has_fingerprint(store, root_key).then(Root::default);
+    };
     Some(match call_id {
         CallId::Session { .. } => split_value(value).0,
         CallId::Key(_) | CallId::Generated(_) => (split_value(value).0, Session::default()),
@@ -86,7 +89,9 @@ impl Overlay {
         };
         let session = root.filter(|(expires_ms, _)| *expires_ms > time_ms).map(|(_, session)| session);
         let is_new = |session: Session| matches!(call.call_id, CallId::Session { number, .. } if number > session.highest_executed);
-        let admission = if session.is_none_or(is_new) {
+        let admission = if root.is_some() && matches!(call.call_id, CallId::Key(_)) && session.is_none() {
+            Admission::Expired
+        } else if session.is_none_or(is_new) {
             admit_new_call(base.config(), call, &root_key, session, time_ms)
         } else {
             admit_call(&self.store, base.config(), call, time_ms)

@@ -51,6 +51,10 @@ pub(crate) const EVICTION_MARKERS_TREE: TreeId = 11;
 pub(crate) const ROOMS_TREE: TreeId = 12;
 /// The size class of a hot room, followed by the room.
 pub(crate) const HOT_ROOMS_TREE: TreeId = 13;
+/// The fingerprint of each idempotency key whose outcome has expired.
+pub(crate) const USED_KEYS_TREE: TreeId = 14;
+/// The commit time of such a key, followed by its fingerprint.
+pub(crate) const USED_KEYS_BY_TIME_TREE: TreeId = 15;
 /// A ring of the unkeyed tasks that failed last: a slot to a task's key, and the empty key to the next slot.
 /// Only batches of format versions 2 and 3 use it.
 pub(crate) const FAILED_TASKS_TREE: TreeId = 20;

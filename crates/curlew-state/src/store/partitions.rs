@@ -5,6 +5,7 @@ use curlew_btree::{Forest, ForestLoader, LoadError, MemoryConfig, MemoryUsage, S
 use super::{
     EVICTION_MARKERS_TREE, FIRST_APPLICATION_TREE, HISTORY_TREE, HOT_ROOMS_TREE, OUTCOME_EXPIRY_TREE,
     OUTCOMES_TREE, ROOM_CHUNKS_TREE, ROOM_SWEEP_TREE, ROOMS_TREE, SUBJECT_BYTES_TREE, TreeId,
+    USED_KEYS_BY_TIME_TREE, USED_KEYS_TREE,
 };
 
 /// The partitions of the tables and indexes. They come first.
@@ -32,7 +33,11 @@ pub(crate) fn find_partition(tree: TreeId) -> usize {
         | ROOMS_TREE
         | HOT_ROOMS_TREE
         | ROOM_SWEEP_TREE => HISTORY_PARTITION,
-        OUTCOMES_TREE | OUTCOME_EXPIRY_TREE | SUBJECT_BYTES_TREE => OUTCOMES_PARTITION,
+        OUTCOMES_TREE
+        | OUTCOME_EXPIRY_TREE
+        | SUBJECT_BYTES_TREE
+        | USED_KEYS_TREE
+        | USED_KEYS_BY_TIME_TREE => OUTCOMES_PARTITION,
         _ => SYSTEM_PARTITION,
     }
 }

@@ -11,8 +11,8 @@ use serde_json::json;
 use crate::fixture::{Fixture, TransactionExt, encode};
 
 const HOUR_S: u64 = 3_600;
-/// Sessions, which expire last, are kept for two hours.
-const DURATION_S: u64 = 5 * HOUR_S;
+/// The fingerprints of idempotency keys, which expire last, are kept for 24 hours.
+const DURATION_S: u64 = 27 * HOUR_S;
 const SAMPLE_INTERVAL_S: u64 = 300;
 const CLIENTS_PER_CALL_PER_S: u64 = 40;
 /// A client calls every 40 s, so it reconnects about every 10 minutes.
@@ -130,11 +130,14 @@ fn memory_levels_off_under_churn_and_returns_afterwards() {
         checkpoint.take_if(|_| time_s % SAMPLE_INTERVAL_S == CHECKPOINT_DURATION_S);
     }
     println!("{peaks:?}");
-    let [.., third_hour, _, last_hour] = peaks;
-    assert!(last_hour.iter().zip(third_hour).all(|(last, third)| *last <= third * 21 / 20), "{peaks:?}");
+    let [.., earlier_hour, _, last_hour] = peaks;
+    assert!(
+        last_hour.iter().zip(earlier_hour).all(|(last, earlier)| *last <= earlier * 21 / 20),
+        "{peaks:?}"
+    );
 
     // Only the jobs are left, each with two index entries, a task and its time.
-    churn.fixture.idle_for(3 * HOUR_S * 1_000);
+    churn.fixture.idle_for(25 * HOUR_S * 1_000);
     let version = churn.fixture.drain();
     assert!(count_entries(&version) <= initial_entry_count + 5 * max_job_count);
     assert_eq!((version.outcome_bytes(), version.history_bytes()), (0, 0));

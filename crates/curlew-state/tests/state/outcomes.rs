@@ -12,6 +12,10 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::*;
 
+const KEY_OUTCOME_RETENTION_MS: u64 = IDEMPOTENCY_WINDOW_MS + MAX_FORWARDED_CALL_AGE_MS + CALL_TIMEOUT_MS;
+const USED_KEY_RETENTION_MS: u64 = 24 * 3_600_000;
+const FINGERPRINT_TREES: [u32; 2] = [14, 15];
+
 fn create_session_call(number: u64, previous: u64, lowest: u64) -> CallOrigin {
     let call_id = CallId::Session { session: SessionId(9), number };
     CallOrigin { order: Some(SessionCall { previous, lowest }), ..create_call(call_id, START_MS) }
@@ -181,20 +185,108 @@ fn stamps_beyond_the_maximum_age_are_expired_in_both_directions() {
     }
 }
 
+impl Fixture {
+    /// Submits a new attempt with the idempotency key `number`, and checks that a prepared admission agrees.
+    fn submit_key(&mut self, number: u64) -> Admission {
+        let call = create_call(CallId::Key(number.to_string().into()), self.time_ms);
+        let prepared = self.overlay.base().prepare_admission(call.subject.as_deref(), &call.call_id);
+        let expected = self.overlay.admit_prepared_call(&call, Some(&prepared), self.time_ms);
+        assert_eq!(self.submit_call(&call), expected);
+        expected
+    }
+}
+
 #[test]
-fn idempotency_key_lasts_for_its_window_and_then_is_reusable() {
+fn idempotency_key_gets_its_outcome_and_then_is_refused_until_24_hours_have_passed() {
     let mut fixture = Fixture::new();
-    let submit_now =
-        |fixture: &mut Fixture| fixture.submit_call(&create_call(CallId::Key("key".into()), fixture.time_ms));
-    submit_now(&mut fixture);
-    fixture.idle_for(IDEMPOTENCY_WINDOW_MS + MAX_FORWARDED_CALL_AGE_MS + CALL_TIMEOUT_MS - 1);
-    assert_eq!(submit_now(&mut fixture), Admission::AlreadyExecuted);
-    fixture.time_ms += 1;
-    assert_eq!(submit_now(&mut fixture), Admission::Run);
-    fixture.idle_for(IDEMPOTENCY_WINDOW_MS);
-    assert_eq!(submit_now(&mut fixture), Admission::AlreadyExecuted);
-    fixture.idle_for(IDEMPOTENCY_WINDOW_MS);
-    assert_eq!(fixture.drain().outcome_bytes(), 0);
+    for _ in 0..2 {
+        assert_eq!(fixture.submit_key(1), Admission::Run);
+        fixture.idle_for(KEY_OUTCOME_RETENTION_MS - 1);
+        assert_eq!(fixture.submit_key(1), Admission::AlreadyExecuted);
+        fixture.time_ms += 1;
+        assert_eq!(fixture.submit_key(1), Admission::Expired);
+        fixture.idle_for(USED_KEY_RETENTION_MS - KEY_OUTCOME_RETENTION_MS - 1);
+        assert_eq!(fixture.drain().outcome_bytes(), 0);
+        assert_eq!(fixture.submit_key(1), Admission::Expired);
+        assert_eq!(fixture.drain().estimate_key_window_ms(), USED_KEY_RETENTION_MS);
+        fixture.idle_for(1);
+        assert_eq!(fixture.drain().count_fingerprint_bytes(), 0);
+    }
+}
+
+#[test]
+fn fingerprint_survives_a_checkpoint_and_a_new_epoch_and_blocks_no_other_subject() {
+    let mut fixture = Fixture::new();
+    fixture.submit_key(1);
+    fixture.idle_for(2 * KEY_OUTCOME_RETENTION_MS);
+    let mut state = load_copy(&fixture.drain());
+    state.set_epoch(Epoch(2), StateConfig::default());
+    let admissions = [Some("ann"), Some("bob"), None].map(|subject| {
+        let call = CallOrigin {
+            subject: subject.map(Into::into),
+            ..create_call(CallId::Key("1".into()), fixture.time_ms)
+        };
+        state.publish().admit_call(&call, fixture.time_ms)
+    });
+    assert_eq!(admissions, [Admission::Expired, Admission::Run, Admission::Run]);
+    // These keys are part of the checkpoint format.
+    let (version, hash) = (state.publish(), blake3::hash(b"\x01\x01\x03ann\x011"));
+    let index_key = [&START_MS.to_be_bytes()[..], &hash.as_bytes()[..12]].concat();
+    for (tree, key) in FINGERPRINT_TREES.into_iter().zip([&index_key[8..], &index_key]) {
+        assert!(version.store().get_tree(tree).get(key).is_some(), "tree {tree}");
+    }
+}
+
+#[test]
+fn full_budget_evicts_the_oldest_fingerprints_and_the_window_predicts_that() {
+    const INTERVAL_MS: u64 = 60_000;
+    let max_count = 500;
+    let mut fixture = Fixture::with_config(StateConfig {
+        max_outcome_table_bytes: 2 * 48 * max_count,
+        ..Default::default()
+    });
+    let expected_window_ms = max_count * INTERVAL_MS + KEY_OUTCOME_RETENTION_MS;
+    for number in 0..1_000 {
+        assert_eq!(fixture.submit_key(number), Admission::Run);
+        fixture.idle_for(INTERVAL_MS);
+        let version = fixture.drain();
+        assert!(version.count_fingerprint_bytes() <= 48 * max_count);
+        let window_ms = version.estimate_key_window_ms();
+        assert!(
+            number < 200 || window_ms.abs_diff(expected_window_ms) < expected_window_ms / 20,
+            "{window_ms}"
+        );
+    }
+    let version = fixture.drain();
+    let oldest_number = (version.time_ms() - version.estimate_key_window_ms() - START_MS) / INTERVAL_MS;
+    assert!((oldest_number..1_000).all(|number| fixture.submit_key(number) != Admission::Run));
+    assert_eq!(fixture.submit_key(oldest_number - 1), Admission::Run);
+
+    // Outcomes take precedence.
+    while fixture.drain().outcome_bytes() < 72 * max_count {
+        fixture.execute(|_| ());
+    }
+    assert!(fixture.drain().count_fingerprint_bytes() <= 24 * max_count);
+    let mut replica = create_state(*fixture.drain().config());
+    apply_in_groups(&mut replica, &fixture.batches, 7);
+    assert_eq!(replica.publish().compute_hash(), fixture.drain().compute_hash());
+}
+
+#[test]
+fn only_batches_of_format_6_leave_fingerprints_even_if_they_are_applied_with_older_ones() {
+    let mut fixture = Fixture::new();
+    fixture.submit_key(1);
+    fixture.idle_for(2 * KEY_OUTCOME_RETENTION_MS);
+    fixture.submit_key(2);
+    fixture.apply_all();
+    fixture.batches.iter_mut().for_each(|batch| batch[0] = 5);
+    fixture.idle_for(2 * KEY_OUTCOME_RETENTION_MS);
+    for max_count in [1, 100] {
+        let mut state = create_state(StateConfig::default());
+        apply_in_groups(&mut state, &fixture.batches, max_count);
+        let is_used = |key: &str| state.publish().is_key_used(Some("ann"), &CallId::Key(key.into()));
+        assert_eq!(["1", "2"].map(is_used), [false, true]);
+    }
 }
 
 #[test]
