@@ -19,7 +19,6 @@ use rand::Rng;
 pub(crate) use self::backup::Backup;
 pub(crate) use self::http::{HttpClient, RETRY_WINDOW};
 pub(crate) use self::listener::Listener;
-pub(crate) use self::operator::AdminResult;
 pub(crate) use self::session::Session;
 use crate::application::{Mutation, draw_rooms};
 use crate::host::{SocketAddress, SocketOwner};

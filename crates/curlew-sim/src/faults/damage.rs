@@ -20,6 +20,7 @@ impl World {
     /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
     pub fn update_fault_budget(&mut self) {
         self.adopt_recovered_members();
+        self.readmit_rolled_back_member();
         let servers = &self.servers;
         self.faults.damaged_since.retain(|&host, damaged_at| {
             let is_restarted =
@@ -54,6 +55,22 @@ impl World {
             );
             self.faults.damaged_since.retain(|host, _| members.contains(host));
             self.faults.members = members;
+        }
+    }
+
+    /// A disk that is rolled back to before a recovery holds a retired epoch, so its node waits for the operator.
+    fn readmit_rolled_back_member(&mut self) {
+        let needs_readmission = |host: &HostId| {
+            let reason =
+                self.servers[*host].get_status().and_then(|status| status.not_ready_reason.as_deref());
+            reason.is_some_and(|reason| reason.contains("keeps its files") && !reason.contains("contradicts"))
+        };
+        let host = self.faults.damaged_since.keys().copied().find(needs_readmission);
+        if let Some(host) = host.filter(|_| self.checker.count_epochs() > 1 && !self.faults.is_readmitting) {
+            self.faults.is_readmitting = true;
+            let request = AdminRequest::ReadmitMember { name: self.servers[host].name.clone() };
+            let gateway = self.random.draw_item(&self.faults.members);
+            self.send_admin_request(gateway, request, |world, _| world.faults.is_readmitting = false);
         }
     }
 
@@ -161,7 +178,8 @@ impl World {
         if members.len() < 3 || !self.is_cluster_intact() {
             return false;
         }
-        self.expect_forced_recovery(true);
+        (self.checker.may_change_epoch, self.checker.is_loss_accepted) = (true, true);
+        (self.faults.is_exclusive, self.faults.is_recovering) = (true, true);
         members.shuffle(&mut self.random);
         for &host in &members[..members.len() / 2 + 1] {
             trace!(self, "wiping n{host}");
@@ -195,7 +213,7 @@ impl World {
         }
     }
 
-    /// A recovery on each side of a partition would split the cluster, so the operator waits for it to end.
+    /// The command names no member as lost, so the operator waits for the faults to end.
     /// After a move, new faults go on while the command runs.
     pub fn recover_when_all_answer(&mut self) {
         self.retry_later(|world| {
@@ -211,19 +229,16 @@ impl World {
                     world.inject_random_fault()
                 });
             }
-            world.send_recover_command(gateway, |world, result| {
-                if result.is_none_or(|result| result.is_err() && !world.are_members_ready()) {
-                    world.recover_when_all_answer();
-                }
-            });
+            world.send_admin_request(
+                gateway,
+                AdminRequest::Recover { lost: Vec::new(), from: None },
+                |world, result| {
+                    if result.is_none_or(|result| result.is_err() && !world.are_members_ready()) {
+                        world.recover_when_all_answer();
+                    }
+                },
+            );
         });
-    }
-
-    /// Lets a forced recovery run without further faults. It may lose records only if `may_lose_records`.
-    pub(super) fn expect_forced_recovery(&mut self, may_lose_records: bool) {
-        self.checker.may_change_epoch = true;
-        self.checker.is_loss_accepted |= may_lose_records;
-        (self.faults.is_exclusive, self.faults.is_recovering) = (true, true);
     }
 
     /// Adds the one node that is not a member, or else removes `member`, which keeps running.

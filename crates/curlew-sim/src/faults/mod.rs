@@ -2,7 +2,6 @@
 
 mod damage;
 mod overload;
-mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +9,6 @@ use std::time::Duration;
 use curlew_storage::DiskImage;
 use rand::Rng;
 
-pub(crate) use self::survey::Survey;
 use crate::application::REFERENCE_VERSION;
 use crate::coverage::Fault;
 use crate::host::{Exit, ThreadKind};
@@ -33,8 +31,8 @@ pub(crate) struct FaultState {
     member_sets: BTreeSet<BTreeSet<HostId>>,
     /// Whether a majority was wiped, and has not yet recovered.
     is_recovering: bool,
-    /// Whether the operator waits for the result of `curlew recover`.
-    is_recover_command_running: bool,
+    /// Whether the operator waits for the result of `curlew member readmit`.
+    is_readmitting: bool,
     /// Whether the fault model allows no other fault until the damaged nodes have recovered.
     is_exclusive: bool,
     /// Whether the run has had its flood of calls, which costs as much as the rest of its load.
@@ -53,7 +51,7 @@ impl FaultState {
             changing_member: None,
             member_sets: BTreeSet::new(),
             is_recovering: false,
-            is_recover_command_running: false,
+            is_readmitting: false,
             is_exclusive: false,
             has_flooded: false,
             wrong_clock_host: None,

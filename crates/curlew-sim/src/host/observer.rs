@@ -13,7 +13,6 @@ use rand::Rng;
 use super::parse_host;
 use crate::check::{EntryId, WaitingTasks};
 use crate::coverage::{Fault, Path};
-use crate::faults::Survey;
 use crate::world::{HostId, World, trace};
 
 /// The parts of a node's `not_ready_reason` that show a recovery path.
@@ -35,8 +34,6 @@ pub(crate) struct Observations {
     /// When it was last the only voter, and so a majority by itself.
     pub sole_voter_at: Duration,
     pub waiting_tasks: WaitingTasks,
-    /// The survey of the last `curlew recover` that its driver has taken.
-    pub survey: Option<Survey>,
     pub is_ready: bool,
     pub is_serving: bool,
     pub is_ready_to_exit: bool,

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
-    AdminOperation, Applier, Checkpointer, ClockOffset, Driver, DriverInput, Executor, ExecutorInput,
-    Inspector, LinkId, LinkReceiver, LogMaintainer, LogWriter, MIN_WATCH_WORKER_COUNT, Now, Outbox, Output,
-    PeerMessage, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker, StateMachine,
-    Subscriptions, WatchQueue, WatchWorker, WorkId, boot_from_disk,
+    Applier, Checkpointer, ClockOffset, Driver, Executor, ExecutorInput, Inspector, LinkId, LinkReceiver,
+    LogMaintainer, LogWriter, MIN_WATCH_WORKER_COUNT, Now, Outbox, Output, PeerMessage, QueryWorker,
+    ReplicaConfig, Router, RouterInput, SpeculationWorker, StateMachine, Subscriptions, WatchQueue,
+    WatchWorker, WorkId, boot_from_disk,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -22,7 +22,6 @@ use crate::application::{QUERY_NAME, USER_ROLE, get_interpreter, take_attempt_re
 use crate::check::TaskStarts;
 use crate::clients::create_auth;
 use crate::coverage::{Fault, Path};
-use crate::faults::Survey;
 use crate::world::{HostId, World, trace};
 
 /// A state machine and its queue. Inputs wait while there is no machine yet.
@@ -129,23 +128,6 @@ impl Replica {
                 self.observations.waiting_tasks.add_result(&task.occurrence, now, now - sent_at, wait);
             }
         }
-    }
-
-    /// Notes the answers to a survey in a step of the driver that takes `input_limit` inputs. Returns whether one starts.
-    fn follow_survey(&mut self, now: Duration, input_limit: usize) -> bool {
-        let mut is_started = false;
-        for input in self.driver.inbox.iter().take(input_limit).filter(|_| self.driver.machine.is_some()) {
-            match (input, &mut self.observations.survey) {
-                (DriverInput::Admin(_, AdminOperation::Recover { .. }), survey) => {
-                    (*survey, is_started) = (Some(Survey::new(now)), true)
-                }
-                (DriverInput::Peer(name, message), Some(survey)) => {
-                    survey.record_message(parse_host(name), message)
-                }
-                _ => {}
-            }
-        }
-        is_started
     }
 
     /// Returns whether the link's thread would itself answer a query with a cursor, from a gateway that has not heard
@@ -264,7 +246,7 @@ impl World {
         let process = self.servers[host].process.as_mut().expect("the process is running");
         let disturbed_until = process.get_fault_end(&[ThreadKind::Executor, ThreadKind::SpeculationWorker]);
         let replica = process.replica.as_mut().expect("only a node has machines");
-        let (mut job_time_ms, mut starts_survey) = (None, false);
+        let mut job_time_ms = None;
         match kind {
             ThreadKind::Executor => replica.follow_executor(
                 now.monotonic,
@@ -272,7 +254,6 @@ impl World {
                 disturbed_until,
                 &mut self.checker.calls.task_starts,
             ),
-            ThreadKind::Driver => starts_survey = replica.follow_survey(now.monotonic, input_limit),
             ThreadKind::SpeculationWorker => {
                 if let Some((time_ms, sent_at)) = replica.job_times.pop_front() {
                     (job_time_ms, replica.last_job_start) = (Some(time_ms), sent_at);
@@ -312,9 +293,6 @@ impl World {
             ThreadKind::SecondWatchWorker => replica.watch_workers[1].run_step(now, input_limit, outbox),
             ThreadKind::Gateway => unreachable!("the gateway is not one of the replica's machines"),
         };
-        if starts_survey {
-            self.watch_survey(host);
-        }
         for report in take_attempt_reports() {
             if let Some(start_ms) = job_time_ms {
                 self.checker.calls.task_starts.add_run(report, start_ms);

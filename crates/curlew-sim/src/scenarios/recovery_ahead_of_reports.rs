@@ -1,10 +1,9 @@
 //! Every member has answered the node that runs `curlew recover`, but one has not yet answered the
-//! founder. A history that started now would take writes without awaiting that member.
+//! founder. The new epoch must take no writes without that member.
 
 use curlew_protocol::admin::AdminRequest;
 
 use super::{ms, run_scenario};
-use crate::coverage::Path;
 use crate::host::{Exit, ThreadKind};
 use crate::network::{Closure, list_routes};
 
@@ -27,8 +26,12 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
             AdminRequest::Recover { lost: Vec::new(), from: None },
             |_, result| assert!(result.unwrap().is_ok()),
         );
-        world.run_for(ms(500));
-        assert_eq!(world.checker.coverage.get_count(Path::EpochChanged), 0);
+        for _ in 0..5000 {
+            world.run_for(ms(1));
+            let is_writable =
+                [founder, asked].into_iter().any(|host| world.get_node_status(host).writable.is_some());
+            assert!(world.checker.count_epochs() == 1 || !is_writable);
+        }
         world.open_routes(&reports);
     });
 }

@@ -1,27 +1,40 @@
-//! Two forced recoveries start rival histories, and the node of the first returns. An order by epoch or by the
-//! number of recoveries would let it replace the data of a working majority.
+//! Two forced recoveries start rival epochs, and the node of the first returns. No node may choose between them.
 
 use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::link::Role;
 
 use super::{CLIENT, accept_job, create_calm_config, ms, run_scenario, run_worlds};
 use crate::application::USER_ROLE;
 use crate::host::{Exit, ThreadKind};
 use crate::world::{HostId, World};
 
-/// Runs `curlew recover` on `host`, and waits until it is ready.
+/// Runs `curlew recover` on `host` with all other members as lost, and waits until it is ready.
 pub(super) fn recover_on(world: &mut World, host: HostId) {
     world.run_for(ms(2000));
-    world.send_admin_request(host, AdminRequest::Recover { lost: Vec::new(), from: None }, |_, result| {
-        assert!(result.unwrap().is_ok())
-    });
-    world.wait_until("the recovery has ended", |world| {
-        world.clients.is_idle() && world.servers[host].is_ready()
+    let others = world.faults.members.iter().filter(|member| **member != host);
+    let lost = others.map(|&member| world.servers[member].name.clone()).collect();
+    world.try_admin_request(host, AdminRequest::Recover { lost, from: None }).unwrap().unwrap();
+    world.wait_until("the recovery has ended", |world| world.servers[host].is_ready());
+}
+
+fn wait_until_sealed(world: &mut World, host: HostId) {
+    world.wait_until("the node is sealed", |world| {
+        world.servers[host].get_status().is_some_and(|status| status.role == Role::Sealed)
     });
 }
 
+/// Starts the lost member `host`, which must seal itself, and readmits it.
+pub(super) fn start_and_readmit(world: &mut World, host: HostId) {
+    world.start_process(host);
+    wait_until_sealed(world, host);
+    let request = AdminRequest::ReadmitMember { name: world.servers[host].name.clone() };
+    world.try_admin_request(host, request).unwrap().unwrap();
+    world.wait_until("the readmitted node is ready", |world| world.servers[host].is_ready());
+}
+
 #[test]
-fn the_returning_minority_keeps_its_data_and_replaces_nothing() {
-    run_scenario(|world, [rival, founder, other]| {
+fn rival_epochs_seal_each_other_and_replace_nothing_until_the_operator_chooses() {
+    run_scenario(|world, members @ [rival, founder, other]| {
         (world.checker.may_change_epoch, world.checker.is_loss_accepted) = (true, true);
         [founder, other].into_iter().for_each(|host| world.stop_process(host, Exit::PowerLoss));
         recover_on(world, rival);
@@ -31,24 +44,34 @@ fn the_returning_minority_keeps_its_data_and_replaces_nothing() {
 
         world.start_process(founder);
         recover_on(world, founder);
-        world.start_process(other);
-        world.wait_until("the third node has joined", |world| world.servers[other].is_ready());
-        world.wait_for_outcome(CLIENT, founder, accept_job(1, 2));
+        start_and_readmit(world, other);
+        // The first client's cursor is of an epoch that this one has not retired.
+        let second_client = world.add_http_client(USER_ROLE);
+        world.wait_for_outcome(second_client, founder, accept_job(1, 2));
         let epoch = world.get_observations(founder).last_committed.epoch;
 
         world.start_process(rival);
+        members.into_iter().for_each(|host| wait_until_sealed(world, host));
         world.run_for(ms(6000));
-        let epochs = [rival, founder, other].map(|host| world.get_observations(host).last_committed.epoch);
+        let epochs = members.map(|host| world.get_observations(host).last_committed.epoch);
         assert_eq!(epochs, [rival_epoch, epoch, epoch]);
-        assert_eq!([rival, founder, other].map(|host| world.servers[host].is_ready()), [false, true, true]);
+        assert_eq!(members.map(|host| world.servers[host].is_ready()), [false; 3]);
 
-        world.restart_process(rival, Exit::PowerLoss, ms(1));
-        world.servers[rival].disk.wipe();
+        let request =
+            AdminRequest::Recover { lost: Vec::new(), from: Some(world.servers[founder].name.clone()) };
+        world.try_admin_request(rival, request).unwrap().unwrap();
+        world.wait_until("every member is ready", |world| world.are_members_ready());
+        world.run_for(ms(500));
+        let rejections = [0, 1].map(|job| {
+            let call = world.start_mutation(rival, accept_job(job, 3));
+            world.wait_for_commit(call).is_some()
+        });
+        assert_eq!(rejections, [false, true], "only the job of the chosen epoch is taken");
     });
 }
 
-/// Stops or pauses a majority until its events have expired. The third node stays silent, so it may hold a recovery.
-fn check_idle_majority_writes_nothing(is_paused: bool) {
+/// Stops or pauses a majority until its events have expired. The silent third node does not delay their removal.
+fn check_idle_majority_removes_events(is_paused: bool) {
     let create_config = |seed| {
         let mut config = create_calm_config(3, seed);
         config.state.history_retention_ms = 5000;
@@ -74,19 +97,17 @@ fn check_idle_majority_writes_nothing(is_paused: bool) {
         }
         world.run_for(ms(25_000));
         assert!(majority.into_iter().all(|host| world.servers[host].is_ready()));
-        assert_eq!(get_seq(world), expected_seq);
-
+        assert!(get_seq(world) > expected_seq);
         world.start_process(silent);
-        world.wait_until("a time record commits", |world| get_seq(world) > expected_seq);
     });
 }
 
 #[test]
-fn a_restarted_majority_commits_no_time_record_while_a_member_is_silent() {
-    check_idle_majority_writes_nothing(false);
+fn a_restarted_majority_commits_a_time_record_while_a_member_is_silent() {
+    check_idle_majority_removes_events(false);
 }
 
 #[test]
-fn a_paused_majority_commits_no_time_record_while_a_member_is_silent() {
-    check_idle_majority_writes_nothing(true);
+fn a_paused_majority_commits_a_time_record_while_a_member_is_silent() {
+    check_idle_majority_removes_events(true);
 }

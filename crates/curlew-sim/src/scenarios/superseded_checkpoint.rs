@@ -1,7 +1,7 @@
 //! A forced recovery starts from a lagging log, and the other nodes return with checkpoints of a higher index than
 //! the new history has reached. Indexes of different histories do not tell which checkpoint is newer.
 
-use super::rival_histories::recover_on;
+use super::rival_histories::{recover_on, start_and_readmit};
 use super::{CLIENT, accept_job, ms, run_scenario};
 use crate::host::Exit;
 
@@ -23,7 +23,7 @@ fn a_superseded_checkpoint_is_replaced_by_one_with_a_lower_index() {
         recover_on(world, founder);
         world.wait_for_outcome(CLIENT, founder, accept_job(1, 1));
         let epoch = world.get_observations(founder).last_committed.epoch;
-        [leader, other].into_iter().for_each(|host| world.start_process(host));
+        [leader, other].into_iter().for_each(|host| start_and_readmit(world, host));
         world.wait_until("the superseded nodes have rejoined", |world| world.are_members_ready());
         assert!(world.get_node_status(founder).commit_index < min_checkpoint_index);
 
