@@ -160,6 +160,8 @@ export class CurlewClient {
         hasRequests: () => this.requests.pendingCount > 0,
         isListening: () => !this.rooms.isEmpty || !this.liveStore.isEmpty,
         onRefused: (error) => this.closeWith(error),
+        // A saved cursor starts with its epoch.
+        getSeenEpoch: () => this.epoch || this.streamCursor?.split("-")[0],
         isAnswerOwed: () =>
           this.requests.unansweredCount > 0 || this.rooms.hasPins || this.delayProbe.isAnswerOwed,
       },

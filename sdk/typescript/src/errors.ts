@@ -56,7 +56,7 @@ export function hasSystemCode(error: CurlewError, ...codes: string[]): boolean {
 
 /** Returns whether another attempt may succeed, given that `error` is not a stored outcome. */
 export function isTransient(error: CurlewError): boolean {
-  return hasSystemCode(error, "overloaded", "unavailable", "outcome_unknown");
+  return hasSystemCode(error, "overloaded", "unavailable", "unknown_epoch", "outcome_unknown");
 }
 
 /** Returns whether the leader runs a session's next mutation without the one that ended with `error`. */

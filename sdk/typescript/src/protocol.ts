@@ -30,7 +30,15 @@ interface SessionFields {
 }
 
 export type ClientFrame =
-  | { hello: { version: number; token: string | null; features: typeof FEATURES; maxConnections?: number } }
+  | {
+      hello: {
+        version: number;
+        token: string | null;
+        features: typeof FEATURES;
+        maxConnections?: number;
+        epoch?: string;
+      };
+    }
   | { authenticate: { token: string } }
   | { query: Call & { id: number; after: string | null } }
   | { mutate: Call & SessionFields & { id: number } }

@@ -42,6 +42,8 @@ interface TransportOptions {
 interface TransportListener {
   /** Gets the subject of each of the provider's tokens, and returns whether the token may be used. */
   acceptSubject(subject: string | undefined): boolean;
+  /** Returns the epoch that a node must have or have retired to welcome the client. */
+  getSeenEpoch(): string | undefined;
   onWelcome(welcome: WelcomeFrame): void;
   /** Gets the frames about requests and rooms. `messageLength` counts bytes, or the characters of a text. */
   onFrame(frame: ServerFrame, messageLength: number): void;
@@ -167,7 +169,9 @@ export class Transport {
   /** Returns whether a request that got `error` after `earlierFailureCount` others needs a new connection. */
   shouldReconnect(error: CurlewError, earlierFailureCount: number): boolean {
     const isNodeExhausted = this.socketUrls.length > 1 && earlierFailureCount + 1 >= MAX_REFUSALS_PER_NODE;
-    return this.canRefreshToken(error) || (isNodeExhausted && hasSystemCode(error, "unavailable"));
+    return (
+      this.canRefreshToken(error) || (isNodeExhausted && hasSystemCode(error, "unavailable", "unknown_epoch"))
+    );
   }
 
   handleConnectionError(error: CurlewError): void {
@@ -193,7 +197,9 @@ export class Transport {
         const standby = socket === this.socket ? undefined : this.standby;
         const token = standby ? this.token.value : this.token.takeValue();
         const limit = standby?.maxConnections === undefined ? {} : { maxConnections: standby.maxConnections };
-        socket.sendFrame({ hello: { version: PROTOCOL_VERSION, token, features: FEATURES, ...limit } });
+        const epoch = this.listener.getSeenEpoch();
+        const hello = { version: PROTOCOL_VERSION, token, features: FEATURES, ...limit };
+        socket.sendFrame({ hello: epoch === undefined ? hello : { ...hello, epoch } });
       },
       onFrame: (socket, frame, messageLength) =>
         socket === this.socket ? this.handleFrame(frame, messageLength) : this.handleStandbyFrame(frame),

@@ -50,7 +50,7 @@ def has_system_code(error: CurlewError, *codes: str) -> bool:
 
 def is_transient(error: CurlewError) -> bool:
     """Returns whether another attempt may succeed, given that `error` is not a stored outcome."""
-    return has_system_code(error, "overloaded", "unavailable", "outcome_unknown")
+    return has_system_code(error, "overloaded", "unavailable", "unknown_epoch", "outcome_unknown")
 
 
 def is_skipped_by_leader(error: CurlewError) -> bool:

@@ -63,6 +63,9 @@ class TransportListener(Protocol):
 
     def has_requests(self) -> bool: ...
 
+    def get_seen_epoch(self) -> str | None:
+        """Returns the epoch that a node must have or have retired to welcome the client."""
+
 
 @dataclass
 class Connection:
@@ -204,7 +207,7 @@ class Transport:
     def _create_socket(self, url_index: int, token: str | None, max_connections: int | None = None) -> Socket:
         socket = Socket(self._socket_urls[url_index], url_index, self._ssl, self._handle_frame, self._handle_failure)
         hello = {"version": PROTOCOL_VERSION, "token": token, "features": FEATURES, "maxConnections": max_connections}
-        socket.send_frame("hello", hello)
+        socket.send_frame("hello", {**hello, "epoch": self._listener.get_seen_epoch()})
         return socket
 
     def _open_socket(self) -> None:

@@ -94,6 +94,20 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     expect(listStatuses(client)).toEqual(["connected"]);
   });
 
+  test("a client that gets unknown_epoch keeps its cursor, and resumes on another node", async (context) => {
+    const { oldNode, newNode, values, sendEvent } = await startScenario(name, context);
+    newNode.answersHello = false;
+    oldNode.dropConnection();
+    expect(await newNode.receiveFrame("hello")).toMatchObject({ epoch: "e" });
+    const error = { source: "system", code: "unknown_epoch", message: "", outcome: "not_executed" };
+    newNode.sendFrame({ closed: { error } });
+    const { id, cursor } = await oldNode.receiveFrame("resume");
+    expect(cursor).toBe("e-1");
+    oldNode.sendFrame({ joined: { id, seq: 1, cursor } });
+    sendEvent(oldNode, 2);
+    await vi.waitFor(() => expect(values).toEqual([2]), WAIT_OPTIONS);
+  });
+
   test("events after a move have the branch that the new node named while the move waited", async (context) => {
     const { client, oldNode, newNode, values, sendEvent } = await startScenario(name, context);
     newNode.answersHello = false;
