@@ -31,4 +31,4 @@ mod workers;
 pub use link_identities::WireRequest;
 pub use logging::finish_logging;
 pub use options::{GatewayOptions, NodeOptions};
-pub use process::{NodeError, run_gateway, run_node};
+pub use process::{NodeError, run_gateway, run_node, run_parallel};

@@ -48,7 +48,7 @@ fn load_files(path: &Path) -> anyhow::Result<StoredData> {
             (UnchangedDisk::open(&path, String::new())?, Some(lock))
         }
     };
-    Ok(StoredData::load(Arc::new(disk), curlew_types::parallel::run_serially)?)
+    Ok(StoredData::load(Arc::new(disk), curlew_node::run_parallel)?)
 }
 
 /// The files whose names start with `prefix`, under the rest of their names. It reports a full disk for new files,

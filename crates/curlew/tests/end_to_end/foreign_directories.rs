@@ -11,7 +11,6 @@ use crate::support::*;
 const SOURCE: &str = r#"export const getName = query({ access: "public", handler: () => "other" });"#;
 
 #[test]
-#[should_panic(expected = "known issue: a gateway on a foreign directory serves while its peers are silent")]
 fn a_gateway_on_a_foreign_directory_does_not_serve_while_its_peers_are_silent() {
     let mut other =
         LocalCluster::start(ClusterConfig { timeout: TIMEOUT, ..ClusterConfig::new(BINARY, 3) }).unwrap();
@@ -28,14 +27,12 @@ fn a_gateway_on_a_foreign_directory_does_not_serve_while_its_peers_are_silent() 
     command.args(["node", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name", name]);
     command.args(["--peers", &peers.join(",")]).arg("--secret-file").arg(other.secret_file());
     let node = BackgroundCommand::spawn(command.arg("--data-dir").arg(other.data_directory(0)));
-    let caller = Caller::new(&format!("http://{}", node.wait_for_notice("listening for clients address=")));
+    let url = format!("http://{}/v1/call/getName", node.wait_for_notice("listening for clients address="));
 
-    let deadline = Instant::now() + TIMEOUT;
+    // Longer than the quarantine and every timer of a gateway's links.
+    let deadline = Instant::now() + Duration::from_secs(10);
     while Instant::now() < deadline {
-        assert!(
-            caller.send("getName", "{}").status != 200,
-            "known issue: a gateway on a foreign directory serves while its peers are silent"
-        );
+        assert_eq!(create_http_client().post(&url).body("{}").send().unwrap().status(), 503);
         std::thread::sleep(Duration::from_millis(20));
     }
 }
