@@ -54,3 +54,20 @@ for each other for up to 1 s.
 | 1,000 watches, one changes while an optimistic update is pending | 1.5 | 0.05 | Only the views that an update names are recomputed. |
 
 Rows are frozen because a patch builds on the previous result, so a page that changed a row would corrupt every later result silently.
+
+## On five nodes
+
+One run on loopback, with a development build and a load of 50 on 32 cores. The time is from `mutate` to its promise, for sequential calls:
+
+| The client watches | Median, ms | Slowest, ms |
+|---|--:|--:|
+| Nothing | 1.5 | 8.6 |
+| One row, which the mutation changes or does not | 8.1 | 13.2 |
+| 1,000 queries of 10 rows | 8.1 | 11.6 |
+| One list of 10,000 rows | 8.9 | 26.5 |
+
+The 1,000 watches loaded in 30 ms, and were `live` again 140 ms after their socket was closed.
+
+A courier workload with eight versions of its application and node failures compared 81,256 snapshots of unmodified old-style lists with a
+model of the log, and all were equal. Its last check demands that the 36 lists of a renamed table fail. They now stay `live` and equal their
+queries, so that check is outdated on purpose.

@@ -46,3 +46,16 @@ export const listOrdersAfter = query({
   access: ["writer"],
   handler: (ctx, { id }) => ctx.db.scan(orders, { from: Number(id) + 1 }),
 });
+
+/** Reads the caller only once the order exists. */
+export const describeOrder = query({
+  args: { id: t.int() },
+  access: ["writer"],
+  handler(ctx, { id }) {
+    const order = ctx.db.get(orders, id);
+    if (order?.title === "") throw new AppError("empty_title", `order ${id} has no title`);
+    return order && `${order.title} for ${ctx.auth.subject}`;
+  },
+});
+
+export const getTime = query({ access: ["writer"], handler: (ctx) => ctx.now });

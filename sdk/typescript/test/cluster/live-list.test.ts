@@ -152,3 +152,27 @@ test("a query is not live while its node is frozen, or cut off from the majority
   }
   await pollStatus(WAIT_OPTIONS.timeout).toBe("live");
 });
+
+test("a query follows a key that was missing, its own error, each caller and the time", async () => {
+  const { cluster, client, mintToken } = await startOrderCluster(1);
+  const bobClient = new CurlewClient({
+    urls: [cluster.getNode("n1").url],
+    token: await mintToken("1h", "writer", "bob"),
+  });
+  onTestFinished(() => bobClient.close());
+  const call = { name: "describeOrder", args: { id: 1 } };
+  const queries = [client, bobClient].map((each) => new LiveQuery(each, call));
+  const time = new LiveQuery<number>(client, { name: "getTime" });
+  for (const query of [...queries, time]) query.subscribe(() => {});
+  const pollOutcomes = () =>
+    expect.poll(
+      () => queries.map(({ getSnapshot }) => getSnapshot().error?.code ?? getSnapshot().result),
+      WAIT_OPTIONS,
+    );
+  await pollOutcomes().toEqual([null, null]);
+  await client.mutate(saveOrder({ id: 1, shop: 0, title: "" }));
+  await pollOutcomes().toEqual(["empty_title", "empty_title"]);
+  await client.mutate(saveOrder({ id: 1, shop: 0, title: "tea" }));
+  await pollOutcomes().toEqual(["tea for ann", "tea for bob"]);
+  await expect.poll(() => time.getSnapshot().result, WAIT_OPTIONS).toBeGreaterThan(Date.now() + 100);
+});
