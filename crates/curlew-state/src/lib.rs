@@ -7,6 +7,7 @@
 //! All of the state is in the trees that `store` lists. Anything else is a cache of them.
 
 mod apply;
+mod backup;
 mod batch;
 mod config;
 mod deploy;
@@ -36,6 +37,7 @@ mod transaction;
 mod version;
 
 pub use apply::{Applied, AppliedCall, AppliedRecord, AppliedTask, MAX_APPLY_HELPER_COUNT, run_apply_helper};
+pub use backup::{BackupMetadata, get_backup_range};
 pub use batch::{Batch, BatchError, BatchId};
 pub use config::StateConfig;
 pub use deploy::{Bundle, DeployAdvance, DeployStep, PreparedDeploy};

@@ -3,11 +3,14 @@
 use curlew_btree::KeyRange;
 
 use crate::State;
+use crate::backup::OMITTED_HASH_KEY;
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
 use crate::metadata::{Metadata, MetadataV2, STATE_FORMAT_VERSION};
 use crate::outcomes::OutcomeAccounting;
-use crate::store::{METADATA_TREE, ReadStore, SUBJECT_BYTES_TREE, TreeId, Trees, TreesLoader, WriteStore};
+use crate::store::{
+    METADATA_TREE, OUTCOME_EXPIRY_TREE, ReadStore, SUBJECT_BYTES_TREE, TreeId, Trees, TreesLoader, WriteStore,
+};
 use crate::version::sum_entry_hashes;
 
 /// Why pieces are not a state.
@@ -54,10 +57,15 @@ impl StateLoader {
         let report_malformed = |_| LoadError::Malformed("metadata");
         let format_version: u32 = postcard::from_bytes(bytes).map_err(report_malformed)?;
         let (metadata, stored_hash_offset) = match format_version {
-            STATE_FORMAT_VERSION => (postcard::from_bytes(bytes).map_err(report_malformed)?, 0),
+            STATE_FORMAT_VERSION => {
+                let metadata = postcard::from_bytes(bytes).map_err(report_malformed)?;
+                complete_backup(&mut trees, metadata)?
+            }
             2 => {
                 let metadata = postcard::from_bytes(bytes).and_then(MetadataV2::upgrade);
-                upgrade_counts(&mut trees, metadata.map_err(report_malformed)?)
+                rebuild_accounting(&mut trees, metadata.map_err(report_malformed)?, |outcomes| {
+                    outcomes.count_entries()
+                })
             }
             _ => return Err(LoadError::UnknownVersion(format_version)),
         };
@@ -66,19 +74,38 @@ impl StateLoader {
     }
 }
 
-/// Counts the outcomes of a state of format version 2 by budget. Returns the new metadata, and the stored
-/// state's hash less the upgraded one's.
-fn upgrade_counts(trees: &mut Trees, mut metadata: Metadata) -> (Metadata, u128) {
-    let hash_counts = |trees: &Trees| {
-        let [first, second] = [METADATA_TREE, SUBJECT_BYTES_TREE]
+/// Rebuilds what a backup leaves out, if `trees` are one. The result is that of [`rebuild_accounting`].
+fn complete_backup(trees: &mut Trees, metadata: Metadata) -> Result<(Metadata, u128), LoadError> {
+    let Some(bytes) = trees.get(METADATA_TREE, OMITTED_HASH_KEY) else { return Ok((metadata, 0)) };
+    let omitted_hash = u128::from_le_bytes(
+        bytes.try_into().map_err(|_| LoadError::Malformed("hash of the omitted entries"))?,
+    );
+    trees.delete(METADATA_TREE, OMITTED_HASH_KEY);
+    let (metadata, hash_offset) = rebuild_accounting(trees, metadata, |outcomes| {
+        outcomes.index_entries();
+        outcomes.count_entries();
+    });
+    Ok((metadata, hash_offset.wrapping_add(omitted_hash)))
+}
+
+/// Lets `rebuild` change the outcomes' index and counts. Returns the new metadata, and the state's earlier hash less its new one.
+fn rebuild_accounting(
+    trees: &mut Trees,
+    mut metadata: Metadata,
+    rebuild: fn(&mut OutcomeAccounting<'_>),
+) -> (Metadata, u128) {
+    let hash_accounting = |trees: &Trees| {
+        let hashes = [METADATA_TREE, OUTCOME_EXPIRY_TREE, SUBJECT_BYTES_TREE]
             .map(|id| sum_entry_hashes(id, trees.get_tree(id), KeyRange::ALL));
-        first.wrapping_add(second)
+        hashes.into_iter().fold(0, u128::wrapping_add)
     };
-    let stored_hash = hash_counts(trees);
-    OutcomeAccounting { trees: trees.split_partitions().outcomes, total_bytes: &mut metadata.outcome_bytes }
-        .count_entries();
+    let stored_hash = hash_accounting(trees);
+    rebuild(&mut OutcomeAccounting {
+        trees: trees.split_partitions().outcomes,
+        total_bytes: &mut metadata.outcome_bytes,
+    });
     trees.put(METADATA_TREE, &[], &encode_value(&metadata));
-    (metadata, stored_hash.wrapping_sub(hash_counts(trees)))
+    (metadata, stored_hash.wrapping_sub(hash_accounting(trees)))
 }
 
 #[cfg(test)]

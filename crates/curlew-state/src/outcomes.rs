@@ -16,7 +16,7 @@ mod accounting;
 mod pending;
 mod used_keys;
 
-use curlew_btree::MAX_KEY_BYTES;
+use curlew_btree::{KeyRange, MAX_KEY_BYTES};
 use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall, SessionId};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,10 @@ use crate::store::{OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE};
 const SESSION_KIND: u8 = 0;
 const KEY_KIND: u8 = 1;
 const GENERATED_KIND: u8 = 2;
+
+/// The keys of the outcomes of calls with an idempotency key.
+pub(crate) const KEYED_OUTCOME_RANGE: KeyRange<'static> =
+    KeyRange { start: &[KEY_KIND], end: Some(&[KEY_KIND + 1]) };
 
 /// Whether a call may run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

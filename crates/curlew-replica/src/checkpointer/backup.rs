@@ -1,16 +1,19 @@
-//! Serves backups. A backup is a checkpoint that is written on request, and pinned while it is read.
+//! Serves backups. A backup is the part that a restore uses of a checkpoint that is written on request. It is pinned
+//! while it is read.
 
 use std::time::Duration;
 
 use curlew_protocol::admin::{BACKUP_CHUNK_BYTES, BackupStatus, BackupSummary, Binary, BulkSessionId};
-use curlew_state::Version;
-use curlew_storage::{Checkpoint, CheckpointStore, StorageError};
+use curlew_state::{Version, get_backup_range};
+use curlew_storage::{Checkpoint, CheckpointStore, KeyBounds, StorageError};
 use curlew_types::parallel::RunParallel;
 use curlew_types::{CallError, Seq};
 
+use super::stored::VersionSource;
 use crate::bulk_sessions::{BulkSessions, create_precondition_error};
 use crate::{DriverInput, Outbox, Output};
 
+#[derive(Clone)]
 enum Backup {
     /// It needs a checkpoint that holds this record.
     Waiting(Seq),
@@ -23,6 +26,20 @@ pub(super) struct Backups(BulkSessions<Backup>);
 pub(super) fn summarize_version(version: &Version, run_parallel: RunParallel) -> BackupSummary {
     let state_hash = format!("{:032x}", version.compute_hash_in_parallel(run_parallel));
     BackupSummary { seq: version.seq(), time_ms: version.time_ms(), state_hash }
+}
+
+fn select_backup_entries(
+    store: &CheckpointStore,
+    checkpoint: &Checkpoint,
+    source: &VersionSource,
+    run_parallel: RunParallel,
+) -> Result<Checkpoint, StorageError> {
+    let selection = store.select_entries(checkpoint, source, |tree| {
+        let range = get_backup_range(tree);
+        KeyBounds { start: range.start, end: range.end }
+    })?;
+    let metadata = source.0.compute_backup_metadata(run_parallel);
+    store.replace_tree(&selection, metadata.tree, metadata.entries)
 }
 
 impl Backups {
@@ -42,13 +59,22 @@ impl Backups {
         Ok(id)
     }
 
-    /// Hands `checkpoint`, which holds `version`, to the backups that wait for it.
-    pub fn handle_written(&mut self, checkpoint: &Checkpoint, version: &Version, run_parallel: RunParallel) {
-        let mut summary = None;
+    /// Derives a backup from `checkpoint`, which holds `source`, for the sessions that wait for it.
+    pub fn handle_written(
+        &mut self,
+        store: &CheckpointStore,
+        checkpoint: &Checkpoint,
+        source: &VersionSource,
+        run_parallel: RunParallel,
+    ) {
+        let create_backup = || match select_backup_entries(store, checkpoint, source, run_parallel) {
+            Ok(files) => Backup::Ready(files, summarize_version(&source.0, run_parallel)),
+            Err(error) => Backup::Failed(format!("the node cannot write the backup's files: {error}")),
+        };
+        let mut created = None;
         for backup in self.0.iter_mut() {
-            if matches!(backup, Backup::Waiting(min_seq) if *min_seq <= version.seq()) {
-                let summary = summary.get_or_insert_with(|| summarize_version(version, run_parallel));
-                *backup = Backup::Ready(checkpoint.clone(), summary.clone());
+            if matches!(backup, Backup::Waiting(min_seq) if *min_seq <= source.0.seq()) {
+                *backup = created.get_or_insert_with(create_backup).clone();
             }
         }
     }

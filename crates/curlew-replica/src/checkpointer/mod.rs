@@ -280,7 +280,12 @@ impl Checkpointer {
         let summary = match step {
             Ok(WriterStep::Advanced { .. }) => return Ok(Some(write.step_at)),
             Ok(WriterStep::Committed(checkpoint)) => {
-                self.backups.handle_written(&checkpoint, &write.writer.source().0, self.run_parallel);
+                self.backups.handle_written(
+                    &self.store,
+                    &checkpoint,
+                    write.writer.source(),
+                    self.run_parallel,
+                );
                 let summary = summarize_checkpoint(&checkpoint);
                 tracing::info!(
                     index = summary.index.0,

@@ -99,6 +99,10 @@ impl History {
             EntryPayload::Epoch(epoch) => {
                 self.model.is_deploy_interrupted |=
                     self.entries.last().is_some_and(|(_, version)| version.epoch() != *epoch);
+                // Only a restore starts a log after earlier entries.
+                if let Some((_, version)) = self.entries.last().filter(|_| entry.index.0 == 1) {
+                    self.state = super::restore::load_backup(version);
+                }
                 self.state.set_epoch(*epoch, config)
             }
             EntryPayload::Data(bytes) => {

@@ -276,6 +276,14 @@ impl OutcomeAccounting<'_> {
         });
     }
 
+    /// Builds the expiry index of a table that has no sessions.
+    pub(crate) fn index_entries(&mut self) {
+        let snapshot = self.trees.take_snapshot();
+        snapshot.get_tree(OUTCOMES_TREE).range(KeyRange::ALL, Direction::Ascending).for_each(|key, value| {
+            self.trees.put(OUTCOME_EXPIRY_TREE, &build_numbered_key(decode_value(value), key), &[]);
+        });
+    }
+
     /// Removes every session with its outcomes.
     pub(crate) fn remove_all_sessions(&mut self) {
         let mut index_keys = Vec::new();

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::manifest::{Manifest, RangeInfo};
+use super::manifest::{KeyBounds, Manifest, RangeInfo};
 use super::range_file::{RangeEntries, append_entry, compute_hash, encode_file};
+use super::writer::CheckpointSource;
 use crate::directory::Directory;
 use crate::disk::Disk;
 use crate::envelope::Enveloped;
@@ -151,13 +153,63 @@ impl CheckpointStore {
         if encoded.is_empty() {
             return Ok(self.pin_manifest(manifest, None));
         }
-        let file = encode_file(&encoded);
-        let (file_hash, file_bytes, entries_hash) =
-            (compute_hash(&file), file.len() as u64, compute_hash(&encoded));
-        let range = RangeInfo { tree, start_key: Bytes::new(), file_hash, file_bytes, entries_hash };
+        let mut pins = self.create_pins();
+        let range = self.write_range(tree, &encoded, &mut pins)?;
         manifest.ranges.insert(manifest.ranges.partition_point(|range| range.tree < tree), range);
-        let copy = self.pin_manifest(manifest, None);
-        self.write_file(file_hash, &file).map(|()| copy)
+        Ok(self.pin_manifest(manifest, None))
+    }
+
+    /// Returns a pinned copy of `checkpoint`, which holds `source`, with only the entries within `get_bounds(tree)`.
+    ///
+    /// It shares the files that lose no entry. A range's start key can be that of an entry which was removed long ago, so
+    /// each range of the copy starts at its first entry instead.
+    pub fn select_entries<'a>(
+        &self,
+        checkpoint: &Checkpoint,
+        source: &impl CheckpointSource,
+        get_bounds: impl Fn(u32) -> KeyBounds<'a>,
+    ) -> Result<Checkpoint> {
+        let (manifest, mut pins, mut ranges) =
+            (checkpoint.get_manifest(), self.create_pins(), Vec::<RangeInfo>::new());
+        for (range_index, range) in manifest.ranges.iter().enumerate() {
+            let find_first_key = |start, end| {
+                let mut first_key = None;
+                source.scan_range(range.tree, KeyBounds { start, end }, |key, _| {
+                    first_key = Some(Bytes::copy_from_slice(key));
+                    ControlFlow::Break(())
+                });
+                first_key
+            };
+            let (stored, selected) = (manifest.get_bounds(range_index), get_bounds(range.tree));
+            let start = stored.start.max(selected.start);
+            let end = stored.end.into_iter().chain(selected.end).min().map(|end| end.max(start));
+            let Some(first_key) = find_first_key(start, end) else { continue };
+            let omitted_key =
+                find_first_key(stored.start, Some(start)).or_else(|| find_first_key(end?, stored.end));
+            let file = if omitted_key.is_some() {
+                let mut encoded = Vec::new();
+                source.scan_range(range.tree, KeyBounds { start, end }, |key, value| {
+                    append_entry(&mut encoded, key, value);
+                    ControlFlow::Continue(())
+                });
+                self.write_range(range.tree, &encoded, &mut pins)?
+            } else {
+                range.clone()
+            };
+            let is_first = ranges.last().is_none_or(|previous| previous.tree != range.tree);
+            ranges.push(RangeInfo { start_key: if is_first { Bytes::new() } else { first_key }, ..file });
+        }
+        Ok(self.pin_manifest(Manifest { ranges, ..manifest.clone() }, None))
+    }
+
+    /// Stores the `encoded` entries as a range of `tree` that starts at the empty key, and adds its file to `pins`.
+    fn write_range(&self, tree: u32, encoded: &[u8], pins: &mut FilePins) -> Result<RangeInfo> {
+        let file = encode_file(encoded);
+        let (file_hash, file_bytes, entries_hash) =
+            (compute_hash(&file), file.len() as u64, compute_hash(encoded));
+        pins.add_file(file_hash);
+        self.write_file(file_hash, &file)?;
+        Ok(RangeInfo { tree, start_key: Bytes::new(), file_hash, file_bytes, entries_hash })
     }
 
     /// Reads and verifies the file of `range`. A damaged file gives [`StorageError::Damaged`] and is

@@ -1,6 +1,6 @@
 //! Writing, sharing, loading and collecting checkpoints.
 
-use curlew_storage::{CheckpointStore, MemoryDisk, StorageError, WriterStep};
+use curlew_storage::{CheckpointStore, KeyBounds, MemoryDisk, StorageError, WriterStep};
 use rand::Rng;
 
 use crate::fixture::{
@@ -201,4 +201,28 @@ fn an_unknown_version_is_refused_by_name() {
     disk.edit_file(MANIFEST, |bytes| set_format_version(bytes, 9));
     let result = CheckpointStore::new(disk.to_shared()).recover();
     assert!(matches!(result, Err(StorageError::UnknownVersion { version: 9, .. })));
+}
+
+#[test]
+fn a_selection_holds_exactly_its_entries_and_its_manifest_names_no_other_key() {
+    for seed in 0..60 {
+        let mut random = create_random(seed);
+        let mut trees = Trees::generate(&mut random, 1000);
+        let (_disk, store) = create_store(seed, &trees);
+        trees.mutate(&mut random);
+        let (checkpoint, ..) = trees.write_checkpoint(&store).unwrap();
+        let [start, end]: [[u8; 1]; 2] = random.random();
+        let get_bounds = |tree| match tree {
+            7 => KeyBounds { start: &start, end: Some(&end) },
+            _ => KeyBounds { start: &[], end: None },
+        };
+        let selection = store.select_entries(&checkpoint, &&trees, get_bounds).unwrap();
+        store.collect_garbage().unwrap();
+        trees.check_checkpoint(&checkpoint);
+        trees.entries.retain(|(tree, key), _| get_bounds(*tree).contains(key));
+        trees.check_checkpoint(&store.pin_encoded_manifest(selection.get_encoded_manifest()).unwrap());
+        for range in selection.get_manifest().ranges.iter().filter(|range| !range.start_key.is_empty()) {
+            assert!(trees.entries.contains_key(&(range.tree, range.start_key.to_vec())));
+        }
+    }
 }

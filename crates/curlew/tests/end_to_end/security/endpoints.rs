@@ -113,7 +113,7 @@ fn check_http_endpoints(url: &str, token: Option<&str>, expected_code: &str) {
     }
 }
 
-fn create_mutation(welcome: &Value, name: &str, arguments: Value) -> Value {
+pub(super) fn create_mutation(welcome: &Value, name: &str, arguments: Value) -> Value {
     json!({"mutate": {
         "id": 1, "name": name, "args": arguments, "session": format!("{:032x}", rand::random::<u128>()),
         "epoch": welcome["epoch"], "firstSentMs": welcome["timeMs"], "previous": 0, "lowest": 1,

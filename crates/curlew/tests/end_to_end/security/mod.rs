@@ -1,5 +1,6 @@
 //! Authentication and authorization, and what the tests of both share.
 
+mod deleted_values;
 mod endpoints;
 mod gateway_credential;
 #[cfg(target_os = "linux")]
