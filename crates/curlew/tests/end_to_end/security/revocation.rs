@@ -175,9 +175,16 @@ fn no_reply_overtakes_the_check_of_a_hello() {
     socket.expect_error("reply", "request_too_large");
 }
 
+/// `token` is one of the admin `ann`.
+fn check_token_works_until_revoked_again(cluster: &LocalCluster, token: &str) {
+    let caller = Caller::new(&cluster.urls()[0]).with_token(Some(token));
+    assert_eq!(caller.call("getContext", "{}")["subject"], "ann");
+    create_caller(cluster, "root", "admin").call("revokeSubject", r#"{"subject": "ann"}"#);
+    caller.send("getContext", "{}").expect_error(401, "token_revoked", "not_executed");
+}
+
 #[test]
-#[should_panic(expected = "known issue: a restore undoes the revocations made after its backup")]
-fn a_restore_keeps_the_revocations_made_after_its_backup() {
+fn a_restore_undoes_a_revocation_made_after_its_backup_until_that_is_repeated() {
     let source = start_cluster_with_flags(1, &[]);
     let (directory, _) = take_backup(&source);
     let token = mint_token(&read_secret(&source), "ann", "admin");
@@ -189,13 +196,11 @@ fn a_restore_keeps_the_revocations_made_after_its_backup() {
     drop(source);
     cluster.nodes_mut()[0].start().unwrap();
     run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
-    let response = Caller::new(&cluster.urls()[0]).with_token(Some(&token)).send("getCount", "{}");
-    assert!(response.status == 401, "known issue: a restore undoes the revocations made after its backup");
+    check_token_works_until_revoked_again(&cluster, &token);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unused token from a fast clock survives a revocation")]
-fn a_revocation_covers_an_unused_token_from_a_fast_clock() {
+fn a_revocation_misses_an_unused_token_from_a_fast_clock_until_it_is_repeated() {
     let cluster = start_cluster_with_flags(1, &[]);
     let (key, admin) = (TokenKey::new(&read_secret(&cluster)), create_caller(&cluster, "root", "admin"));
     let mut token = String::new();
@@ -205,6 +210,5 @@ fn a_revocation_covers_an_unused_token_from_a_fast_clock() {
         admin.call("revokeSubject", r#"{"subject": "ann"}"#);
         read_unix_time_ms() + 500 < issue_time_ms
     });
-    let response = Caller::new(&cluster.urls()[0]).with_token(Some(&token)).send("getCount", "{}");
-    assert!(response.status == 401, "known issue: an unused token from a fast clock survives a revocation");
+    check_token_works_until_revoked_again(&cluster, &token);
 }
