@@ -21,6 +21,9 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde_json::json;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const DURATION_S: usize = 10;
 const ROUND_INTERVAL_MS: usize = 10;
 const START_UNIX_TIME_MS: u64 = 1_800_000_000_000;

@@ -193,7 +193,8 @@ impl Registrations {
         let is_moving = registration.deadline.is_none() && matches!(registration.state, LinkState::Sent(_));
         let is_retried = match error.system_code()? {
             SystemCode::Unavailable => true,
-            SystemCode::Overloaded => is_moving,
+            // The node may still count the previous id against its budgets.
+            SystemCode::Overloaded | SystemCode::LimitExceeded => is_moving,
             _ => false,
         };
         (is_retried && registration.retry_count < MAX_RETRY_COUNT).then(|| {

@@ -220,20 +220,43 @@ fn all_watches_are_behind_while_the_rounds_trail_the_event_stream() {
     assert_eq!(harness.read_transcript(0, 5), ["results 3 1:patch"]);
 }
 
+/// Replaces the node's next `refusal_count` bindings with refusals.
+fn refuse_bindings(harness: &mut Harness, refusal_count: usize, code: SystemCode) {
+    let mut refusals = 0..refusal_count;
+    map_rounds(harness, move |mut round| {
+        let refused = round.bindings.extract_if(.., |_| refusals.next().is_some());
+        let watches = refused.map(|binding| binding.watch).collect();
+        vec![
+            WatchResponse::Ended { watches, error: CallError::system(code, "refused") },
+            WatchResponse::Round(round),
+        ]
+    });
+}
+
 #[test]
 fn a_temporary_refusal_is_retried_a_limited_number_of_times() {
     for (refusal_count, expected) in [(3, "results 1 2:whole"), (100, "unwatched 2 unavailable")] {
-        let (mut harness, mut refusals) = (start_watching(&[("a", 0)]), 0..refusal_count);
-        map_rounds(&mut harness, move |mut round| {
-            let refused = round.bindings.extract_if(.., |_| refusals.next().is_some());
-            let error = CallError::system(SystemCode::Unavailable, "a checkpoint was installed");
-            vec![
-                WatchResponse::Ended { watches: refused.map(|binding| binding.watch).collect(), error },
-                WatchResponse::Round(round),
-            ]
-        });
+        let mut harness = start_watching(&[("a", 0)]);
+        refuse_bindings(&mut harness, refusal_count, SystemCode::Unavailable);
         harness.watch_query(0, ListQuery::new("b", 0));
         assert_eq!(harness.read_transcript(0, 10_000), [expected]);
+    }
+}
+
+#[test]
+fn a_spent_budget_of_the_node_refuses_a_new_watch_and_only_delays_a_restarted_one() {
+    for (code, expected) in [
+        (SystemCode::Overloaded, "unwatched 2 overloaded"),
+        (SystemCode::LimitExceeded, "unwatched 2 limit_exceeded"),
+    ] {
+        let mut harness = start_watching(&[("a", 0)]);
+        refuse_bindings(&mut harness, 2, code);
+        harness.watch_query(0, ListQuery::new("b", 0));
+        assert_eq!(harness.read_transcript(0, 5), [expected]);
+        harness.simulation.send(0, ClientFrame::Authenticate { token: create_token("user0", &[]) });
+        assert_eq!(harness.read_transcript(0, 20), ["authenticated"]);
+        harness.commit(&["a"]);
+        assert_eq!(harness.read_transcript(0, 100), ["results 2 1:patch"]);
     }
 }
 
