@@ -5,17 +5,36 @@ use std::time::Duration;
 
 use curlew_storage::{LoadLimit, Wal, WalContents, WalRecovery};
 use curlew_types::LogIndex;
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::api::{Config, LocalCheckpoint, Output, StartError, Timeouts, WriteId};
-use crate::consensus::{ApplierProgress, Consensus};
-use crate::group::{build_hard_state, build_raft};
-use crate::log::{Log, is_valid_entry};
-use crate::membership::{AppliedState, CommittedEntry, History, LogPosition, Membership};
-use crate::message::{Condition, WireEntry};
-use crate::rejoin::draw_raft_id;
-use crate::writes::{DATA_KIND, MEMBERSHIP_KIND, StoredState};
+use crate::api::{Output, WriteId};
+use crate::applier::{Applier, CheckpointNeed};
+use crate::config::{Config, Timeouts};
+use crate::context::Context;
+use crate::election::Election;
+use crate::error::StartError;
+use crate::group::{GroupState, RaftGroup};
+use crate::log::{DATA_KIND, Log, MEMBERSHIP_KIND, convert_entry, is_valid_entry};
+use crate::membership::{AppliedState, CommittedEntry, History, LogPosition};
+use crate::message::{Condition, Sender};
+use crate::node::Node;
+use crate::sealing::set_successor;
+use crate::trust::{Damage, Trust};
+use crate::writes::{StoredState, Writes};
+
+/// The latest checkpoint in the data directory at start.
+#[derive(Clone, Debug)]
+pub enum LocalCheckpoint {
+    /// There is none. The applied state is empty.
+    Absent,
+    /// The caller has loaded it as its applied state.
+    Intact(AppliedState),
+    /// It is corrupt or incomplete. The applied state is empty.
+    Damaged,
+    /// The device failed to read it, so it may be intact. The applied state is empty.
+    Unreadable,
+}
 
 /// What `Wal::open` found, without the open file.
 #[derive(Clone, Debug)]
@@ -26,17 +45,12 @@ pub enum StoredLog {
     Intact(WalContents),
     /// The log is whole, but its files are copies.
     Copied(WalContents),
-    /// Synced data is corrupt or missing.
+    /// Synced data is corrupt, missing or unreadable.
     Damaged {
         /// The damage, for operators.
         reason: String,
-        /// The last readable state bytes.
-        state: Option<bytes::Bytes>,
-    },
-    /// The device failed to read the log, so it may be intact.
-    Unreadable {
-        /// The error, for operators.
-        reason: String,
+        /// The device failed to read the log, so it may be intact.
+        is_unreadable: bool,
         /// The last readable state bytes.
         state: Option<bytes::Bytes>,
     },
@@ -81,178 +95,171 @@ impl StoredLog {
             WalRecovery::Empty => (None, Self::Empty),
             WalRecovery::Intact(wal, contents) => (Some(wal), Self::Intact(contents)),
             WalRecovery::Copied(wal, contents) => (Some(wal), Self::Copied(contents)),
-            WalRecovery::Damaged { reason, state } if reason.is_unreadable => {
-                (None, Self::Unreadable { reason: reason.to_string(), state })
-            }
-            WalRecovery::Damaged { reason, state } => {
-                (None, Self::Damaged { reason: reason.to_string(), state })
-            }
+            WalRecovery::Damaged { reason, state } => (
+                None,
+                Self::Damaged { reason: reason.to_string(), is_unreadable: reason.is_unreadable, state },
+            ),
         }
     }
 }
 
-impl Consensus {
-    /// Starts a node from its disk. It emits the committed entries after `checkpoint`.
-    pub fn new(
-        config: Config,
-        log: StoredLog,
-        checkpoint: LocalCheckpoint,
-        now: Duration,
-    ) -> Result<Self, StartError> {
-        let Timeouts { heartbeat, min_election, max_election, .. } = config.timeouts;
-        if heartbeat.is_zero() || heartbeat * 3 > min_election || min_election >= max_election {
-            return Err(StartError::InvalidTimeouts(config.timeouts));
-        }
-        if !config.peers.contains_key(&config.name) {
-            return Err(StartError::NameNotInPeers(config.name));
-        }
-        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
-        let raft = build_raft(
-            draw_raft_id(&mut rng),
-            Log::default(),
-            build_hard_state(0, 0, 0),
-            &Membership::default(),
-        );
-        let mut node = Self::assemble(config, rng, raft, now);
+/// Returns a node without data or id.
+fn create_node(config: Config, now: Duration) -> Node {
+    let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+    let sender = Sender { boot_id: rng.random(), ..Sender::default() };
+    let (run_time, peers, stalls, outputs) = Default::default();
+    let mut context =
+        Context { config, rng, now, run_time, sender, peers, stalls, outputs, needs_maintenance: true };
+    context.peers.set_time(now);
+    let state = GroupState { id: context.draw_raft_id(), ..GroupState::default() };
+    let group = RaftGroup::new(state, Log::default(), Arc::default());
+    let election = Election::new(context.config.timeouts);
+    let (writes, leadership, freshness, reads, applier, trust, seal) = Default::default();
+    Node { context, group, writes, election, leadership, freshness, reads, applier, trust, seal }
+}
 
-        let is_checkpoint_unreadable = matches!(checkpoint, LocalCheckpoint::Unreadable);
-        let is_checkpoint_damaged =
-            is_checkpoint_unreadable || matches!(checkpoint, LocalCheckpoint::Damaged);
-        let has_read_error = is_checkpoint_unreadable || matches!(log, StoredLog::Unreadable { .. });
-        let applied =
-            if let LocalCheckpoint::Intact(applied) = checkpoint { applied } else { AppliedState::default() };
-        let is_copied = matches!(log, StoredLog::Copied(_));
-        let damage = match log {
-            StoredLog::Empty if applied.index.0 == 0 && !is_checkpoint_damaged => {
-                node.writes.abandon_wal();
-                None
+pub(crate) fn boot_node(
+    config: Config,
+    log: StoredLog,
+    checkpoint: LocalCheckpoint,
+    now: Duration,
+) -> Result<Node, StartError> {
+    let Timeouts { heartbeat, min_election, max_election, .. } = config.timeouts;
+    if heartbeat.is_zero() || heartbeat * 3 > min_election || min_election >= max_election {
+        return Err(StartError::InvalidTimeouts(config.timeouts));
+    }
+    if !config.peers.contains_key(&config.name) {
+        return Err(StartError::NameNotInPeers(config.name));
+    }
+    let state = match &log {
+        StoredLog::Empty => None,
+        StoredLog::Damaged { state, .. } => state.as_deref(),
+        StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
+            if let Some(entry) = contents.entries.iter().find(|entry| entry.kind > MEMBERSHIP_KIND) {
+                return Err(StartError::UnknownEntryKind(entry.kind));
             }
-            StoredLog::Empty => Some("its log is missing".to_owned()),
-            StoredLog::Damaged { reason, state } | StoredLog::Unreadable { reason, state } => {
-                if let Some(state) = StoredState::decode(&state.unwrap_or_default())? {
-                    node.load_identity(&state);
-                }
-                Some(format!("its log is damaged: {reason}"))
-            }
-            StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
-                if let Some(entry) =
-                    contents.entries.iter().find(|entry| ![DATA_KIND, MEMBERSHIP_KIND].contains(&entry.kind))
-                {
-                    return Err(StartError::UnknownEntryKind(entry.kind));
-                }
-                match StoredState::decode(contents.state.as_deref().unwrap_or_default())? {
-                    // The checkpoint may be ahead of this log, which must not continue beside it.
-                    Some(state) if is_checkpoint_unreadable && state.expects_checkpoint => {
-                        node.load_identity(&state);
-                        Some("its checkpoint cannot be read".to_owned())
-                    }
-                    Some(state) => node.resume(state, contents, &applied, is_copied).err().map(str::to_owned),
-                    None => Some("its log has no readable state".to_owned()),
-                }
-            }
-        };
-        if let Some(mut reason) = damage {
-            node.rejoin.has_read_error = has_read_error;
-            node.rejoin.is_restore_interrupted =
-                applied.index.0 == 1 && node.identity.is_none() && !has_read_error;
-            if node.rejoin.is_restore_interrupted {
-                reason += " (if a crash interrupted `curlew restore`, repeat it)";
-            }
-            // Only the checkpoint is left. The stored id no longer vouches for it.
-            let identity = node.identity.take_if(|_| applied.index.0 > 0);
-            node.restart_log_after(&applied);
+            contents.state.as_deref()
+        }
+    };
+    let state = StoredState::decode(state.unwrap_or_default())?;
+    let mut identity = state.as_ref().map(|state| state.identity.clone());
+    let mut node = create_node(config, now);
+    node.seal.replace_seal(now, state.as_ref().and_then(|state| state.seal.clone()));
+
+    let is_checkpoint_unreadable = matches!(checkpoint, LocalCheckpoint::Unreadable);
+    let has_damaged_checkpoint = is_checkpoint_unreadable || matches!(checkpoint, LocalCheckpoint::Damaged);
+    let has_read_error =
+        is_checkpoint_unreadable || matches!(log, StoredLog::Damaged { is_unreadable: true, .. });
+    let applied =
+        if let LocalCheckpoint::Intact(applied) = checkpoint { applied } else { Default::default() };
+    let is_copied = matches!(log, StoredLog::Copied(_));
+    let damage = match (log, state) {
+        (StoredLog::Empty, _) if applied.index.0 == 0 && !has_damaged_checkpoint => {
             node.writes.abandon_wal();
-            node.distrust(Condition::Damaged, reason);
-            // The checkpoint may be from before the recovery that this node took part in.
-            if let Some(identity) = identity.filter(|own| own.retired_epochs.contains(&applied.get_epoch().0))
-                && !node.seal.is_sealed()
-            {
-                node.seal_for(identity.history.epoch);
-            }
+            None
         }
-        if let Some(owner) = node.get_log_end_membership().find_name(node.raft.id)
-            && node.condition.has_valid_id()
-            && *owner != node.config.name
-        {
-            return Err(StartError::WrongName(owner.clone()));
+        (StoredLog::Empty, _) => Some("its log is missing".to_owned()),
+        (StoredLog::Damaged { reason, .. }, _) => Some(format!("its log is damaged: {reason}")),
+        (_, None) => Some("its log has no readable state".to_owned()),
+        // The checkpoint may be ahead of this log, which must not continue beside it.
+        (_, Some(state)) if is_checkpoint_unreadable && state.expects_checkpoint => {
+            Some("its checkpoint cannot be read".to_owned())
         }
-        if is_checkpoint_damaged && node.writes.is_wal_abandoned() {
-            // The damage may have hit every node. The files stay until a leader admits this one.
-            node.applier.has_damaged_checkpoint = true;
-        } else if is_checkpoint_damaged && !is_checkpoint_unreadable {
-            // An unreadable one stays until the next checkpoint replaces it.
-            node.discard_applied_state();
+        (StoredLog::Intact(contents) | StoredLog::Copied(contents), Some(state)) => {
+            resume_log(&mut node, state, contents, &applied, is_copied).err().map(str::to_owned)
         }
-        node.observe_raft();
-        Ok(node)
-    }
-
-    fn load_identity(&mut self, state: &StoredState) {
-        self.identity = Some(state.identity.clone());
-        self.seal.replace_seal(self.now, state.seal.clone());
-    }
-
-    /// Loads a whole log, or returns why it is of no use beside the checkpoint of `applied`.
-    fn resume(
-        &mut self,
-        state: StoredState,
-        contents: WalContents,
-        applied: &AppliedState,
-        is_copied: bool,
-    ) -> Result<(), &'static str> {
-        self.load_identity(&state);
-        let checkpoint = applied.get_position();
-        if checkpoint.index > 0 && applied.get_cluster_id() != state.identity.history.cluster_id {
-            return Err("its log and its checkpoint are of different clusters");
+    };
+    if let Some(mut reason) = damage {
+        let is_restore_interrupted = applied.index.0 == 1 && identity.is_none() && !has_read_error;
+        if is_restore_interrupted {
+            reason += " (if a crash interrupted `curlew restore`, repeat it)";
         }
-        let sync_count = contents.sync_count;
-        let log = build_log(contents).ok_or("its log holds an invalid entry")?;
-        let last = log.get_last();
-        if state.commit_index > last.index || state.term < last.term {
-            return Err("its log contradicts its state");
-        }
-        let is_connected = log.contains(checkpoint) && is_same_history(&log, state.identity.history, applied);
-        let is_install_interrupted = state.expects_checkpoint && checkpoint.index > state.commit_index;
-        if !is_connected && !is_install_interrupted {
-            return Err("its log does not connect to an intact checkpoint");
-        }
-
-        (self.rejoin.is_forked, self.rejoin.boot_last_index) = (state.is_forked, last.index);
-        self.peers.sync_records = state.sync_records;
-        self.writes.resume(state.term, state.vote, sync_count);
-        self.writes.are_files_copied = is_copied;
-        let commit_index = state.commit_index.max(log.get_evicted_index()).max(if is_connected {
-            checkpoint.index
-        } else {
-            0
+        // Only the checkpoint is left. The stored id no longer vouches for it.
+        let dropped_identity = identity.take_if(|_| applied.index.0 > 0);
+        node.trust = Trust::new(Condition::Damaged, identity, 0);
+        node.restart_log_after(&applied);
+        // The damage may have hit every node. The files stay until a leader admits this one.
+        node.writes.abandon_wal();
+        let is_forked = false;
+        node.distrust_id(Damage {
+            reason,
+            has_read_error,
+            is_restore_interrupted,
+            is_forked,
+            has_damaged_checkpoint,
         });
-        let membership = (log.get_memberships().iter().rev())
-            .find(|membership| (checkpoint.index..=commit_index).contains(&membership.position.index))
-            .map_or_else(|| Arc::clone(&applied.membership), Arc::clone);
-        self.rebuild_raft(
-            state.identity.id,
-            log,
-            build_hard_state(state.term, state.vote, commit_index),
-            membership,
-        );
-        self.applier = ApplierProgress::starting_at(checkpoint.index);
-        self.catch_up.checkpoint_index = checkpoint.index;
-        self.catch_up.expectation_write = state.expects_checkpoint.then_some(WriteId::default());
-        if !is_connected {
-            self.restart_log_after(applied);
-        } else if let through @ 1.. = self.get_log().get_base().index {
-            // The files may hold older entries, which the checkpoint covers and the caller did not load.
-            self.outputs.push_back(Output::CompactWal { through: LogIndex(through) });
+        // The checkpoint may be from before the recovery that this node took part in.
+        if let Some(own) = dropped_identity.filter(|own| own.retired_epochs.contains(&applied.get_epoch().0))
+            && !node.seal.is_sealed()
+        {
+            set_successor(&mut node, own.history.epoch);
         }
-        (self.condition, self.rejoin.distrust_reason) = if state.is_distrusted {
-            (Condition::Damaged, "its id was given up before this start".to_owned())
-        } else if is_copied {
-            (Condition::Copied, "its files are copies, which may be old".to_owned())
-        } else {
-            (Condition::Quarantined, String::new())
-        };
-        Ok(())
+    } else if has_damaged_checkpoint && !is_checkpoint_unreadable {
+        // An unreadable one stays until the next checkpoint replaces it.
+        node.applier.discard_state(&mut node.context);
     }
+    node.observe_group();
+    match node.group.get_log_end_membership().find_name(node.context.sender.id) {
+        Some(owner) if node.trust.get_condition().has_valid_id() && *owner != node.context.config.name => {
+            Err(StartError::WrongName(owner.clone()))
+        }
+        _ => Ok(node),
+    }
+}
+
+/// Loads a whole log, or returns why it is of no use beside the checkpoint of `applied`.
+fn resume_log(
+    node: &mut Node,
+    state: StoredState,
+    contents: WalContents,
+    applied: &AppliedState,
+    is_copied: bool,
+) -> Result<(), &'static str> {
+    let checkpoint = applied.get_position();
+    if checkpoint.index > 0 && applied.get_cluster_id() != state.identity.history.cluster_id {
+        return Err("its log and its checkpoint are of different clusters");
+    }
+    let sync_count = contents.sync_count;
+    let log = build_log(contents).ok_or("its log holds an invalid entry")?;
+    let last = log.get_last();
+    if state.commit_index > last.index || state.term < last.term {
+        return Err("its log contradicts its state");
+    }
+    let is_connected = log.contains(checkpoint) && is_same_history(&log, state.identity.history, applied);
+    let is_install_interrupted = state.expects_checkpoint && checkpoint.index > state.commit_index;
+    if !is_connected && !is_install_interrupted {
+        return Err("its log does not connect to an intact checkpoint");
+    }
+
+    let covered_index = if is_connected { checkpoint.index } else { 0 };
+    let commit_index = state.commit_index.max(log.get_evicted_index()).max(covered_index);
+    let membership = (log.get_memberships().iter().rev())
+        .find(|membership| (checkpoint.index..=commit_index).contains(&membership.position.index))
+        .map_or_else(|| Arc::clone(&applied.membership), Arc::clone);
+    let group_state = GroupState { id: state.identity.id, term: state.term, vote: state.vote, commit_index };
+    node.group = RaftGroup::new(group_state, log, Arc::clone(&membership));
+    node.writes = Writes::new(&node.group, is_copied);
+    (node.context.sender.boot_sync_count, node.context.sender.sync_count) = (sync_count, sync_count);
+    node.context.peers.set_sync_records(state.sync_records);
+    node.trust = Trust::new(Condition::Quarantined, Some(state.identity), last.index);
+    let build_damage =
+        |reason: &str| Damage { reason: reason.into(), is_forked: state.is_forked, ..Damage::default() };
+    if state.is_distrusted {
+        node.trust.record_damage(Condition::Damaged, build_damage("its id was given up before this start"));
+    } else if is_copied {
+        node.trust.record_damage(Condition::Copied, build_damage("its files are copies, which may be old"));
+    }
+    node.learn_membership(&membership);
+    node.applier = Applier::new(checkpoint.index);
+    let need = CheckpointNeed::CatchUp { min_index: 0, write: WriteId::default() };
+    node.applier.set_need(state.expects_checkpoint.then_some(need));
+    if !is_connected {
+        node.restart_log_after(applied);
+    } else if let through @ 1.. = node.group.get_log().get_base().index {
+        // The files may hold older entries, which the checkpoint covers and the caller did not load.
+        node.context.outputs.push_back(Output::CompactWal { through: LogIndex(through) });
+    }
+    Ok(())
 }
 
 /// Returns whether `log`, which an id of `history` wrote, can be the log of the checkpoint of `applied`. A
@@ -270,17 +277,13 @@ fn build_log(contents: WalContents) -> Option<Log> {
     let mut evicted = contents.evicted.into_iter();
     for stored in contents.entries {
         let last = log.get_last();
-        let entry = WireEntry {
-            term: stored.term.0,
-            is_membership: stored.kind == MEMBERSHIP_KIND,
-            data: stored.data,
-        };
-        if stored.index.0 != last.index + 1 || !is_valid_entry(&entry, stored.index.0, last.term) {
+        let (index, entry) = (stored.index.0, convert_entry(stored));
+        if index != last.index + 1 || !is_valid_entry(&entry, index, last.term) {
             return None;
         }
         match evicted.next() {
             Some(summary) => log.push_evicted(summary, entry),
-            None => log.put(stored.index.0, entry),
+            None => log.put(index, entry),
         }
     }
     Some(log)

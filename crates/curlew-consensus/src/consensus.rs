@@ -1,33 +1,29 @@
-//! The state of one node, and the loop that turns its inputs into outputs.
+//! The interface of one node, which passes each input to the part or protocol that it concerns.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{LogIndex, NodeName};
-use raft::Raft;
-use rand_chacha::ChaCha8Rng;
+use bytes::Bytes;
+use curlew_storage::LogEntry;
+use curlew_types::{LogIndex, NodeName, Term};
 
-use crate::admin::Operation;
-use crate::api::{Config, Output};
-use crate::checkpoint::CatchUp;
-use crate::election::Election;
-use crate::entry_reader::EntryReader;
-use crate::epochs::{KeptFiles, Readmission};
-use crate::founding::Founding;
-use crate::leader::Leadership;
-use crate::log::Log;
-use crate::membership::{CommittedEntry, Membership};
-use crate::message::{Body, BootId, Condition, Message, Sender};
-use crate::peers::Peers;
-use crate::reads::Reads;
-use crate::rejoin::{Identity, Rejoin};
-use crate::seal::SealState;
-use crate::stalls::Stalls;
-use crate::writes::Writes;
+use crate::admin::{Operations, Request};
+use crate::api::{Output, Status, WriteId};
+use crate::applier::{Activity, CheckpointNeed, MAX_UNAPPLIED_BYTES};
+use crate::boot::{LocalCheckpoint, StoredLog, boot_node};
+use crate::bootstrap::{Bootstrap, start_recovered_epoch};
+use crate::config::Config;
+use crate::error::{AdminError, CheckpointRefused, Refused, StartError};
+use crate::membership::{AppliedState, CommittedEntry, LogPosition, NO_ID};
+use crate::message::{Body, Command, Condition, GroupMessage, MemberChange, Message, Sender};
+use crate::node::Node;
+use crate::reconfiguration::Reconfiguration;
+use crate::recovery::Recovery;
+use crate::rejoin::Rejoin;
+use crate::seal::KeptFiles;
+use crate::stalls::Stall;
+use crate::trust::{Damage, Trust};
+use crate::{discovery, follower, sealing, status, voting};
 
-/// The bytes of committed entries that may wait in the caller's queue to the applier.
-pub(crate) const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
 /// A node whose log lacks more committed entries than this is catching up.
 const MAX_MISSING_ENTRY_COUNT: u64 = 256;
 /// After a pause of this length, peers may have closed their links to this node.
@@ -35,312 +31,480 @@ const MIN_LONG_PAUSE: Duration = Duration::from_secs(1);
 
 /// One node's part in consensus.
 pub struct Consensus {
-    pub(crate) config: Config,
-    pub(crate) rng: ChaCha8Rng,
-    pub(crate) boot_id: BootId,
-    /// The latest time that the caller passed in.
-    pub(crate) now: Duration,
-    /// `now` without the time for which this process was paused. Timers that suspect a peer run on
-    /// it, so that a node does not blame others for its own silence.
-    pub(crate) run_time: Duration,
-    /// The `run_time` of the last long pause, or zero. The links to peers may have had to connect since.
-    pub(crate) resumed_at: Duration,
+    node: Node,
+    bootstrap: Bootstrap,
+    operations: Operations,
+    reconfiguration: Reconfiguration,
+    rejoin: Rejoin,
     next_tick_at: Duration,
-
-    pub(crate) raft: Raft<Log>,
-    pub(crate) condition: Condition,
-    pub(crate) identity: Option<Identity>,
-    /// The configuration at the commit index, which is the one that `raft` uses.
-    pub(crate) membership: Arc<Membership>,
-    /// The newest committed configuration that any node has reported. Never older than `membership`.
-    pub(crate) newest_membership: Arc<Membership>,
-    /// When this boot learned of `newest_membership`, which had committed by then.
-    pub(crate) membership_learned_at: Duration,
-    pub(crate) leadership: Option<Leadership>,
-    pub(crate) writable_generation: u64,
-    pub(crate) leader_commit_index: u64,
-    /// A time at or after which a majority followed a leader.
-    pub(crate) majority_proof_at: Option<Duration>,
-    pub(crate) is_shutting_down: bool,
-
-    pub(crate) seal: SealState,
-    pub(crate) kept_files: KeptFiles,
-    pub(crate) readmission: Option<Readmission>,
-    pub(crate) applier: ApplierProgress,
-    pub(crate) catch_up: CatchUp,
-    pub(crate) election: Election,
-    pub(crate) founding: Founding,
-    pub(crate) operations: BTreeMap<u64, Operation>,
-    pub(crate) peers: Peers,
-    pub(crate) reads: Reads,
-    pub(crate) rejoin: Rejoin,
-    pub(crate) stalls: Stalls,
-    pub(crate) writes: Writes,
-
-    pub(crate) outputs: VecDeque<Output>,
-    pub(crate) needs_flush: bool,
-    /// Something changed that the slow protocols should react to before the next tick.
-    pub(crate) needs_maintenance: bool,
-}
-
-/// How far the caller's applier has got.
-#[derive(Default)]
-pub(crate) struct ApplierProgress {
-    pub emitted_index: u64,
-    pub applied_index: u64,
-    /// Supplies the entries after `emitted_index`.
-    pub reader: EntryReader,
-    /// The `run_time` since which the applier has had work and made no progress.
-    pub waiting_since: Duration,
-    /// `Output::DiscardAppliedState` is not yet confirmed.
-    pub is_discarding: bool,
-    /// A checkpoint that could not be loaded is still on disk, and must be discarded before a new log is created.
-    pub has_damaged_checkpoint: bool,
-}
-
-impl ApplierProgress {
-    pub fn starting_at(index: u64) -> Self {
-        Self { emitted_index: index, applied_index: index, ..Self::default() }
-    }
+    needs_flush: bool,
 }
 
 impl Consensus {
-    /// Processes a message from the peer `from`, whose name the transport has authenticated.
-    pub fn handle_message(&mut self, now: Duration, from: &NodeName, message: Message) {
-        self.advance_time(now);
-        // A node shows its id to nobody until the id is durable.
-        if *from == self.config.name || !self.is_identity_durable() {
-            return;
-        }
-        let Message { sender, body } = message;
-        match body {
-            Body::Probe(probe) => self.handle_probe(from, sender, probe),
-            Body::Report(report) => self.handle_report(from, sender, *report),
-            _ if !self.is_from_running_boot(from, sender) => {}
-            Body::Group { to_id, to_boot_id, term, message } => {
-                let is_rolled_back = self.record_sync_count(from, sender);
-                let is_addressee = (to_id, to_boot_id) == (self.raft.id, self.boot_id);
-                if is_addressee && !is_rolled_back && self.condition.has_valid_id() && !self.seal.is_sealed()
-                {
-                    self.handle_group_message(from, sender, term, message);
+    /// Starts a node from its disk. It emits the committed entries after `checkpoint`.
+    pub fn new(
+        config: Config,
+        log: StoredLog,
+        checkpoint: LocalCheckpoint,
+        now: Duration,
+    ) -> Result<Self, StartError> {
+        let node = boot_node(config, log, checkpoint, now)?;
+        let (bootstrap, operations, reconfiguration, rejoin, next_tick_at) = Default::default();
+        Ok(Self { node, bootstrap, operations, reconfiguration, rejoin, next_tick_at, needs_flush: true })
+    }
+
+    /// Returns the state as of the latest input. It does not allocate while the node is ready.
+    pub fn get_status(&self) -> Status {
+        status::build_status(&self.node)
+    }
+
+    /// Returns the time at which to call [`Self::handle_timeout`]. It is at most one heartbeat away.
+    pub fn poll_timeout(&self) -> Duration {
+        let deadline = voting::get_campaign_deadline(&self.node).unwrap_or(Duration::MAX);
+        self.node.context.now + deadline.min(self.next_tick_at).saturating_sub(self.node.context.run_time)
+    }
+
+    /// Returns the next thing to do. Drain it after each batch of inputs: whatever the batch caused
+    /// is combined into one write and one append for each peer.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        loop {
+            if std::mem::take(&mut self.needs_flush) {
+                if std::mem::take(&mut self.node.context.needs_maintenance) {
+                    self.run_maintenance();
                 }
+                self.node.flush_outputs();
             }
-            Body::Join { id, history, join_index } => self.handle_join(from, id, history, join_index),
-            Body::Command { to_boot_id, observed_at, command } if to_boot_id == self.boot_id => {
-                self.handle_command(from, sender, observed_at, command);
-            }
-            Body::ChangeRequest { request_id, version, change } => {
-                if let Some(result) = self.change_members(request_id, version, &change) {
-                    let result = result.map(|()| None);
-                    self.send(from, Body::AdminResponse { to_boot_id: sender.boot_id, request_id, result });
+            match self.node.context.outputs.pop_front()? {
+                Output::Send { to, message } if to == self.node.context.config.name => {
+                    self.handle_admin_message(&to, message.body);
                 }
+                output => return Some(output),
             }
-            Body::AdminResponse { to_boot_id, request_id, result } if to_boot_id == self.boot_id => {
-                self.finish_operation(request_id, result);
-            }
-            Body::Command { .. } | Body::AdminResponse { .. } => {}
         }
     }
 
     /// Runs the timers that are due. Pass in all waiting messages first.
     pub fn handle_timeout(&mut self, now: Duration) {
         self.advance_time(now);
-        if self.run_time >= self.next_tick_at {
-            self.next_tick_at = self.run_time + self.config.timeouts.heartbeat;
-            self.needs_maintenance = true;
-            self.writes.set_deferral(None);
-            self.tick_leader();
+        let (run_time, node) = (self.node.context.run_time, &mut self.node);
+        if run_time >= self.next_tick_at {
+            self.next_tick_at = run_time + node.context.config.timeouts.heartbeat;
+            node.context.needs_maintenance = true;
+            node.writes.set_deferral(None);
+            if let Node { context, group, writes, election, leadership: Some(leadership), .. } = node
+                && writes.is_vote_durable(group)
+            {
+                let has_lost_appends = leadership.handle_tick(context, group, election.get_max_timeout());
+                node.observe_group();
+                if has_lost_appends {
+                    node.election.postpone_campaign();
+                }
+            }
         }
-        self.tick_election();
+        node.election.decay_backoff(run_time, node.group.get_leader_id() != NO_ID);
+        if voting::get_campaign_deadline(node).is_some_and(|deadline| run_time >= deadline) {
+            node.election.start_campaign(&mut node.context, &mut node.group);
+            node.observe_group();
+        }
     }
 
-    /// Returns the time at which to call [`Self::handle_timeout`]. It is at most one heartbeat away.
-    pub fn poll_timeout(&self) -> Duration {
-        let deadline = self.get_campaign_deadline().map_or(self.next_tick_at, |at| at.min(self.next_tick_at));
-        self.now + deadline.saturating_sub(self.run_time)
+    /// Processes a message from the peer `from`, whose name the transport has authenticated.
+    pub fn handle_message(&mut self, now: Duration, from: &NodeName, message: Message) {
+        self.advance_time(now);
+        let (node, sender) = (&mut self.node, message.sender);
+        match message.body {
+            // A node shows its id to nobody until the id is durable.
+            _ if *from == node.context.config.name || !node.writes.is_identity_durable() => {}
+            Body::Probe(probe) => {
+                let mut report = node.build_report();
+                report.is_creating_cluster = self.bootstrap.is_creating_cluster();
+                report.recovery_id = self.operations.find_recovery_id();
+                discovery::answer_probe(node, from, sender, probe, report);
+            }
+            Body::Report(report) => discovery::handle_report(node, from, sender, &report),
+            _ if !node.context.peers.is_running_boot(from, sender) => {}
+            Body::Group { to_id, to_boot_id, term, message } => {
+                let is_rolled_back = node.context.peers.record_sync_count(from, sender);
+                let is_addressee =
+                    (to_id, to_boot_id) == (node.context.sender.id, node.context.sender.boot_id);
+                let is_participating = node.trust.get_condition().has_valid_id() && !node.seal.is_sealed();
+                // `raft` takes term 0 for a local command, and adds to terms without checking for overflow.
+                if is_addressee && is_participating && !is_rolled_back && (1..=u64::MAX / 2).contains(&term) {
+                    handle_group_message(node, sender, term, message);
+                    node.observe_group();
+                }
+            }
+            Body::Join(request) => self.reconfiguration.handle_join(node, from, request),
+            body => self.handle_admin_message(from, body),
+        }
     }
 
-    /// Returns the next thing to do. Drain it after each batch of inputs: whatever the batch caused
-    /// is combined into one write and one append for each peer.
-    pub fn poll_output(&mut self) -> Option<Output> {
-        if std::mem::take(&mut self.needs_flush) {
-            self.flush();
+    /// Notes that the connection to `peer` closed. If it leads, its followers campaign at once, one
+    /// after the other. While it is alive the others refuse them, so a false notice is harmless.
+    pub fn handle_peer_disconnected(&mut self, now: Duration, peer: &NodeName) {
+        let node = self.advance_time(now);
+        if !node.group.is_leader() && node.get_leader_name().as_ref() == Some(peer) {
+            voting::handle_leader_disconnected(node);
         }
-        self.outputs.pop_front()
+    }
+
+    /// Notes that `peer` sent a message that only another release can read.
+    pub fn handle_incompatible_peer(&mut self, now: Duration, peer: NodeName) {
+        self.advance_time(now).context.peers.record_incompatible(peer);
+    }
+
+    /// Notes that every write up to `id` is durable, and that the WAL then counted `sync_count` syncs.
+    pub fn handle_write_completed(&mut self, now: Duration, id: WriteId, sync_count: u64) {
+        let node = self.advance_time(now);
+        let Some((last_index, latency)) = node.writes.complete_writes(&mut node.context, id) else { return };
+        node.context.sender.sync_count = node.context.sender.sync_count.max(sync_count);
+        node.election.set_write_latency(latency);
+        node.group.record_persisted(last_index);
+        node.observe_group();
+        if node.writes.release_messages(&mut node.context) {
+            // The election can only now proceed.
+            node.election.restart_timer(&mut node.context);
+        }
+    }
+
+    /// Notes that a write failed for lack of space. The caller retries it until it completes.
+    pub fn handle_disk_full(&mut self, now: Duration) {
+        self.advance_time(now).writes.record_disk_full();
+        self.node.context.needs_maintenance = true;
+    }
+
+    /// Answers an [`Output::ReadWal`]. `entries` is empty if the read failed.
+    pub fn handle_wal_read(&mut self, LogIndex(first_index): LogIndex, mut entries: Vec<LogEntry>) {
+        let (log, leadership) = (self.node.group.get_log(), self.node.leadership.as_mut());
+        // Two entries with the same index and term are the same entry.
+        let is_expected = |(entry, index): &(&LogEntry, u64)| {
+            entry.index.0 == *index
+                && *index <= log.get_evicted_index()
+                && log.contains(LogPosition { term: entry.term.0, index: *index })
+        };
+        entries.truncate(entries.iter().zip(first_index..).take_while(is_expected).count());
+        let has_failed = leadership.is_some_and(|leadership| leadership.finish_read(first_index, &entries));
+        self.node.applier.finish_read(
+            first_index,
+            &entries,
+            has_failed && first_index > log.get_base().index,
+        );
+        self.needs_flush = true;
+    }
+
+    /// Answers an [`Output::KeepFiles`] with the prefix of the kept files, or `None` if the disk is full.
+    pub fn handle_files_kept(&mut self, now: Duration, prefix: Option<String>) {
+        let Node { context, seal, .. } = self.advance_time(now);
+        if matches!(seal.get_kept_files(), KeptFiles::Requested { .. }) {
+            let failure = KeptFiles::Failed(context.now);
+            seal.set_kept_files(prefix.map_or(failure, KeptFiles::Kept));
+        }
     }
 
     /// Notes that the applier has applied every entry up to `index`.
     pub fn handle_applied(&mut self, index: LogIndex) {
-        let applier = &mut self.applier;
-        if !applier.is_discarding && index.0 > applier.applied_index {
-            assert!(index.0 <= applier.emitted_index, "index {index} was applied before it was committed");
-            applier.applied_index = index.0;
-            applier.waiting_since = self.run_time;
-            self.needs_flush |= applier.emitted_index < self.raft.raft_log.committed;
+        self.node.applier.record_applied(self.node.context.run_time, index.0);
+        self.needs_flush |= self.node.applier.get_indexes().emitted < self.node.group.get_commit_index();
+    }
+
+    /// Notes that the batch of the committed entry `index` was executed on another state than this node's.
+    pub fn handle_skipped_batch(&mut self, index: LogIndex) {
+        // An entry that predates this node's start or admission replays as it did on every node.
+        let Node { context, trust, .. } = &self.node;
+        let member = context.peers.get_newest().members.get(&context.config.name);
+        let replayed_index = trust.get_boot_last_index().max(member.map_or(0, |member| member.join_index));
+        if trust.get_condition().has_valid_id() && index.0 > replayed_index {
+            self.node.mark_forked(index.0);
         }
+    }
+
+    /// Confirms an [`Output::DiscardAppliedState`]. No `handle_applied` for the old state may follow.
+    pub fn handle_applied_state_discarded(&mut self, now: Duration) {
+        self.advance_time(now).applier.set_activity(Activity::Applying);
+        self.node.context.needs_maintenance = true;
+    }
+
+    /// Appends `data` to the log if `term` and `generation` are those of [`crate::Status::writable`].
+    ///
+    /// A refusal ends the generation, so every later proposal that was computed on top of the refused
+    /// one is refused too. Nothing is ever forwarded. Empty `data` commits as `EntryPayload::Empty`.
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        term: Term,
+        generation: u64,
+        data: Bytes,
+    ) -> Result<LogIndex, Refused> {
+        let Node { context, group, leadership, .. } = self.advance_time(now);
+        let leadership = leadership.as_mut().ok_or(Refused::NotWritable)?;
+        if leadership.get_writable(group).is_none_or(|own| (own.term, own.generation) != (term, generation)) {
+            return Err(Refused::NotWritable);
+        }
+        let index = leadership.propose(context.now, group, data)?;
+        self.node.observe_group();
+        Ok(LogIndex(index))
+    }
+
+    /// Asks for an [`Output::ReadBarrier`] with this `id`. It is retried until a leader answers, and
+    /// barriers complete in the order of their requests.
+    pub fn request_read_barrier(&mut self, now: Duration, id: u64) -> Result<(), Refused> {
+        self.advance_time(now).reads.push_barrier(id)
     }
 
     /// Returns the committed entries in memory from `first_index`, or from the oldest one if that is later.
     pub fn read_committed(&self, first_index: LogIndex) -> impl Iterator<Item = CommittedEntry> {
-        let log = self.get_log();
-        (first_index.0.max(log.get_evicted_index() + 1)..=self.get_commit_index())
+        let log = self.node.group.get_log();
+        (first_index.0.max(log.get_evicted_index() + 1)..=self.node.group.get_commit_index())
             .map(|index| log.build_committed_entry(index, log.get_entry(index).clone()))
-    }
-
-    /// Returns the size of the log in memory.
-    pub fn get_retained_bytes(&self) -> u64 {
-        self.count_log_bytes_after(LogIndex(self.get_log().get_evicted_index()))
     }
 
     /// Returns the size of the log after `index`, evicted entries included.
     pub fn count_log_bytes_after(&self, index: LogIndex) -> u64 {
-        self.get_log().count_bytes(index.0, u64::MAX)
+        self.node.group.get_log().count_bytes(index.0, u64::MAX)
     }
 
     /// Returns whether this node's applier or log is far behind the leader's commit index.
     pub fn is_catching_up(&self) -> bool {
-        let log = self.get_log();
-        log.count_bytes(self.applier.applied_index, self.get_commit_index()) > MAX_UNAPPLIED_BYTES
-            || self.leader_commit_index > log.get_last_index() + MAX_MISSING_ENTRY_COUNT
+        let (log, applied_index) = (self.node.group.get_log(), self.node.applier.get_indexes().applied);
+        log.count_bytes(applied_index, self.node.group.get_commit_index()) > MAX_UNAPPLIED_BYTES
+            || self.node.freshness.get_leader_commit_index() > log.get_last_index() + MAX_MISSING_ENTRY_COUNT
     }
 
     /// Returns whether the applier has entries that it has not yet reported as applied.
     pub fn is_applier_busy(&self) -> bool {
-        self.applier.applied_index < self.applier.emitted_index
+        self.node.applier.get_indexes().applied < self.node.applier.get_indexes().emitted
+    }
+
+    /// Returns whether this leader's first commit waits for appends whose timeouts still run. The caller must
+    /// not count that time towards [`Self::report_stall`], because a handover restarts the transfers and the timeouts.
+    pub fn is_awaiting_appends(&self) -> bool {
+        self.node.leadership.as_ref().is_some_and(|leadership| leadership.is_awaiting_appends())
+    }
+
+    /// Reports that this node is not making progress. A leader hands over at its next timeout.
+    pub fn report_stall(&mut self) {
+        self.node.election.record_stall(self.node.context.run_time);
     }
 
     /// Hands leadership over if another voter can take it, and never takes it again. The node keeps
     /// voting and replicating, so the caller exits once [`crate::Status::leader`] is another node.
     pub fn begin_shutdown(&mut self, now: Duration) {
+        self.advance_time(now).election.begin_shutdown();
+        self.node.context.needs_maintenance = true;
+    }
+
+    /// Notes a durable checkpoint at `checkpoint_index`, and drops the entries that it covers, except
+    /// for the newest `retention_bytes` and what a peer that is catching up still needs. Call it after
+    /// every checkpoint. Repeating it frees what was kept for a peer.
+    pub fn compact(&mut self, checkpoint_index: LogIndex, retention_bytes: u64) {
+        let Node { context, group, applier, writes, .. } = &mut self.node;
+        if applier.get_activity() == Activity::Applying && !writes.is_wal_abandoned() {
+            applier.compact_log(context, group, checkpoint_index.0, retention_bytes);
+        }
+    }
+
+    /// Frees the memory of the committed, durable entries before the newest `memory_bytes` of the log. They are
+    /// read from the WAL for the applier or a follower that needs them. `memory_bytes` is at least the retention.
+    pub fn evict_entries(&mut self, memory_bytes: u64) {
+        let group = &mut self.node.group;
+        let through_index = group.get_durable_index().min(group.get_log().find_index_retaining(memory_bytes));
+        group.get_log_mut().evict(through_index);
+    }
+
+    /// Returns whether this node needs a later checkpoint than it has: in place of an entry that is unreadable
+    /// in the WAL, or as the first of its epoch, which replaces the data of readmitted peers.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.node.applier.needs_checkpoint(&self.node.context, &self.node.group)
+    }
+
+    /// Returns whether the checkpoint of `state` could be installed now. Ask before transferring it.
+    pub fn check_checkpoint(&self, state: &AppliedState) -> Result<(), CheckpointRefused> {
+        let Node { context, group, applier, writes, .. } = &self.node;
+        applier.check_checkpoint(context, group, writes.get_completed(), state)
+    }
+
+    /// Call this before replacing the applied state. After `Ok`, no entry is committed until
+    /// [`Self::install_checkpoint`] or [`Self::cancel_checkpoint_install`].
+    pub fn begin_checkpoint_install(&mut self, state: &AppliedState) -> Result<(), CheckpointRefused> {
+        self.check_checkpoint(state).map(|()| self.node.applier.set_activity(Activity::Installing))
+    }
+
+    /// Abandons an install that has changed neither the applied state nor the latest checkpoint.
+    pub fn cancel_checkpoint_install(&mut self) {
+        self.node.applier.set_activity(Activity::Applying);
+        (self.bootstrap, self.needs_flush) = (Bootstrap::default(), true);
+    }
+
+    /// Continues after the checkpoint of `state`, which is now the applied state and durable.
+    pub fn install_checkpoint(&mut self, now: Duration, state: &AppliedState) {
+        let node = self.advance_time(now);
+        assert!(node.applier.get_activity() == Activity::Installing, "no install has begun");
+        node.context.outputs.retain(|output| !matches!(output, Output::Committed(_)));
+        if let Some(CheckpointNeed::Replacement { .. }) = node.applier.get_need() {
+            // The WAL stays until a new id replaces it. A start finds that it does not connect to the checkpoint.
+            let reason = "a checkpoint of the cluster has replaced its data".to_owned();
+            node.trust = Trust::default();
+            node.trust.record_damage(Condition::Damaged, Damage { reason, ..Damage::default() });
+            node.seal.set_kept_files(KeptFiles::Absent);
+            node.writes.abandon_wal();
+        }
+        let leader_id = node.group.get_leader_id();
+        node.restart_log_after(state);
+        node.group.set_leader_id(leader_id);
+    }
+
+    /// Ends an install whose checkpoint has replaced the previous one, but is damaged. The applied state is empty.
+    pub fn handle_checkpoint_lost(&mut self, now: Duration) {
+        self.install_checkpoint(now, &AppliedState::default());
+        self.node.writes.abandon_wal();
+        let reason = "the checkpoint that it received is damaged".to_owned();
+        self.node.distrust_id(Damage { reason, has_damaged_checkpoint: true, ..Damage::default() });
+    }
+
+    /// Returns the metadata for the checkpoint of a backup that ended in `backup_term`, if every node in
+    /// `--peers` answers and is empty. After `Ok` this node joins no cluster until
+    /// [`Self::finish_restore`] or [`Self::cancel_checkpoint_install`]. After [`AdminError::Discovering`], call it again.
+    pub fn begin_restore(&mut self, now: Duration, backup_term: Term) -> Result<AppliedState, AdminError> {
         self.advance_time(now);
-        self.is_shutting_down = true;
-        self.needs_maintenance = true;
+        self.bootstrap.begin_restore(&mut self.node, backup_term)
     }
 
-    pub(crate) fn assemble(config: Config, mut rng: ChaCha8Rng, raft: Raft<Log>, now: Duration) -> Self {
-        Self {
-            boot_id: rand::Rng::random(&mut rng),
-            rejoin: Rejoin::new(&mut rng),
-            config,
-            rng,
-            now,
-            run_time: Duration::ZERO,
-            resumed_at: Duration::ZERO,
-            next_tick_at: Duration::ZERO,
-            raft,
-            condition: Condition::Empty,
-            identity: None,
-            membership: Arc::default(),
-            newest_membership: Arc::default(),
-            membership_learned_at: Duration::ZERO,
-            leadership: None,
-            writable_generation: 0,
-            leader_commit_index: 0,
-            majority_proof_at: None,
-            is_shutting_down: false,
-            seal: SealState::default(),
-            kept_files: KeptFiles::Absent,
-            readmission: None,
-            applier: ApplierProgress::default(),
-            catch_up: CatchUp::default(),
-            election: Election::default(),
-            founding: Founding::default(),
-            operations: BTreeMap::new(),
-            peers: Peers::default(),
-            reads: Reads::default(),
-            stalls: Stalls::default(),
-            writes: Writes::default(),
-            outputs: VecDeque::new(),
-            needs_flush: true,
-            needs_maintenance: true,
-        }
+    /// Starts the cluster on the checkpoint of `state`, which is now the applied state and durable.
+    pub fn finish_restore(&mut self, now: Duration, state: &AppliedState) {
+        self.advance_time(now);
+        self.bootstrap.finish_restore(&mut self.node, state);
     }
 
-    pub(crate) fn advance_time(&mut self, now: Duration) {
+    /// Creates the cluster from the nodes in `--peers`, which must all answer and be empty.
+    /// It succeeds when this node votes and has a leader.
+    pub fn initialize(&mut self, now: Duration, id: u64) {
+        self.start_operation(now, id, Request::Initialize);
+    }
+
+    /// Adds a name to the membership. The node of that name then joins and becomes a voter by itself.
+    pub fn add_member(&mut self, now: Duration, id: u64, name: NodeName, address: String) {
+        self.start_operation(now, id, Request::Change(MemberChange::Add { name, address }));
+    }
+
+    /// Removes a member. A leader hands over before it is removed.
+    pub fn remove_member(&mut self, now: Duration, id: u64, name: NodeName) {
+        self.start_operation(now, id, Request::Change(MemberChange::Remove { name }));
+    }
+
+    /// Lets the sealed member `name` join the epoch that has a leader, once it has kept its files.
+    pub fn readmit_member(&mut self, now: Duration, id: u64, name: NodeName) {
+        self.start_operation(now, id, Request::Readmit(name));
+    }
+
+    /// Starts a new epoch from the newest log among the members that are not `lost`, or among those in the epoch of
+    /// `from`. **Committed entries that only the others hold are lost.** It succeeds when the first entry is durable.
+    pub fn recover(&mut self, now: Duration, id: u64, lost: Vec<NodeName>, from: Option<NodeName>) {
+        self.start_operation(now, id, Request::Recover(Recovery::new(lost, from)));
+    }
+
+    fn start_operation(&mut self, now: Duration, id: u64, request: Request) {
+        self.advance_time(now);
+        self.operations.start_operation(&mut self.node.context, id, request);
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_node(&self) -> &Node {
+        &self.node
+    }
+
+    /// Notes the time of an input, and returns the node for that input to change.
+    pub(crate) fn advance_time(&mut self, now: Duration) -> &mut Node {
+        let context = &mut self.node.context;
         // A running node is called at least once per heartbeat, so a longer gap was a pause.
-        let gap = now.saturating_sub(self.now);
+        let gap = now.saturating_sub(context.now);
         if gap >= MIN_LONG_PAUSE {
-            self.resumed_at = self.run_time;
+            self.operations.record_pause(context.run_time);
         }
-        self.run_time += gap.min(self.config.timeouts.heartbeat * 2);
-        self.now += gap;
-        self.stalls.loop_gap.record(self.now, gap);
+        context.run_time += gap.min(context.config.timeouts.heartbeat * 2);
+        context.now += gap;
+        context.peers.set_time(context.now);
+        context.stalls.record_stall(context.now, Stall::LoopGap, gap);
         self.needs_flush = true;
+        &mut self.node
     }
 
-    pub(crate) fn get_now_us(&self) -> u64 {
-        self.now.as_micros() as u64
-    }
-
-    pub(crate) fn get_log(&self) -> &Log {
-        self.raft.store()
-    }
-
-    pub(crate) fn get_commit_index(&self) -> u64 {
-        self.raft.raft_log.committed
-    }
-
-    pub(crate) fn get_sender(&self) -> Sender {
-        Sender {
-            id: self.raft.id,
-            boot_id: self.boot_id,
-            boot_sync_count: self.writes.boot_sync_count,
-            sync_count: self.writes.sync_count,
+    /// Handles a step of an admin operation that runs on the node `from`, which may be this one.
+    fn handle_admin_message(&mut self, from: &NodeName, body: Body) {
+        let (boot_id, node) = (self.node.context.sender.boot_id, &mut self.node);
+        self.needs_flush = true;
+        let response = match body {
+            Body::Change(request) => {
+                let result = self.reconfiguration.change_members(node, &request);
+                result.map(|result| (request.request_id, result.map(|()| None)))
+            }
+            Body::Command { to_boot_id, observed_at, command } => match command {
+                _ if to_boot_id != boot_id || !node.seal.is_current(node.context.now, observed_at) => return,
+                _ if node.applier.get_activity() != Activity::Applying => return,
+                Command::Initialize => return self.bootstrap.request_initialization(&mut node.context),
+                Command::Seal { epoch } => return sealing::set_successor(node, epoch),
+                Command::StartEpoch(plan) => return start_recovered_epoch(node, plan),
+                Command::Readmit { request_id } => self
+                    .rejoin
+                    .poll_readmission(node, request_id)
+                    .map(|result| (request_id, result.map(Some))),
+            },
+            // Request ids are random, so no other boot has used this one.
+            Body::AdminResponse { request_id, result } => {
+                return self.operations.finish_operation(&mut node.context, request_id, result);
+            }
+            _ => return,
+        };
+        if let Some((request_id, result)) = response {
+            node.context.send(from, Body::AdminResponse { request_id, result });
         }
-    }
-
-    pub(crate) fn send(&mut self, to: &NodeName, body: Body) {
-        let message = Message { sender: self.get_sender(), body };
-        self.outputs.push_back(Output::Send { to: to.clone(), message });
-    }
-
-    fn flush(&mut self) {
-        if std::mem::take(&mut self.needs_maintenance) {
-            self.run_maintenance();
-        }
-        self.send_read_request();
-        self.flush_leader();
-        self.flush_write();
-        self.emit_committed();
     }
 
     /// Advances the protocols that are not on the path of a proposal.
     fn run_maintenance(&mut self) {
-        self.publish_peers();
-        self.update_fitness();
-        if self.is_identity_durable() {
-            self.maintain_seal();
-            self.maintain_identity();
-            self.maintain_operations();
-            self.maintain_founding();
+        let node = &mut self.node;
+        let addresses = node.context.peers.poll_addresses(&node.context.config);
+        node.context.outputs.extend(addresses.map(Output::Peers));
+        if node.writes.is_identity_durable() {
+            sealing::maintain_seal(node);
+            self.rejoin.maintain_identity(node);
         }
-        self.maintain_members();
-        self.maintain_handover();
-        self.maintain_catch_up();
-        self.probe_peers();
+        if node.writes.is_identity_durable() && node.applier.get_activity() == Activity::Applying {
+            self.bootstrap.maintain_initialization(node);
+        }
+        self.operations.maintain_operations(node);
+        self.reconfiguration.maintain_members(node);
+        voting::update_eligibility(node);
+        node.applier.request_checkpoint(&mut node.context, &node.group, node.writes.get_completed());
+        if node.writes.is_identity_durable() {
+            discovery::probe_peers(node, !self.operations.is_empty());
+        }
     }
+}
 
-    fn emit_committed(&mut self) {
-        if self.applier.is_discarding || self.catch_up.is_installing || !self.is_identity_durable() {
-            return;
+fn handle_group_message(node: &mut Node, sender: Sender, term: u64, message: GroupMessage) {
+    let Node { context, group, leadership, .. } = node;
+    match message {
+        GroupMessage::VoteRequest { .. } | GroupMessage::VoteResponse { .. } => {
+            voting::handle_vote_message(node, sender.id, term, message);
         }
-        let log = self.raft.store();
-        let ApplierProgress { emitted_index, applied_index, .. } = self.applier;
-        let entries: Vec<_> = (emitted_index + 1..=self.get_commit_index())
-            .take_while(|index| log.count_bytes(applied_index, index - 1) < MAX_UNAPPLIED_BYTES)
-            .map_while(|index| {
-                Some(log.build_committed_entry(index, self.applier.reader.take_entry(log, index)?))
-            })
-            .collect();
-        let next_index = emitted_index + entries.len() as u64 + 1;
-        self.outputs.extend(self.applier.reader.begin_read(log, self.run_time, next_index));
-        if entries.is_empty() {
-            return;
+        GroupMessage::Heartbeat(_) if term < group.get_term() => {
+            context.send_to_id(sender.id, group.get_term(), GroupMessage::StaleTerm);
         }
-        if emitted_index == applied_index {
-            self.applier.waiting_since = self.run_time;
+        // An index that a leader confirmed stays valid after its term.
+        GroupMessage::ReadResponse { sequence, index } => {
+            // The reader waits for this index, which would otherwise ride on the next append.
+            group.commit_through(LogPosition { term, index });
+            node.reads.complete_barriers(context, sequence, index);
         }
-        self.applier.emitted_index += entries.len() as u64;
-        self.outputs.push_back(Output::Committed(entries));
+        _ if term < group.get_term() => {}
+        GroupMessage::Append { .. }
+        | GroupMessage::Heartbeat(_)
+        | GroupMessage::Commit { .. }
+        | GroupMessage::TimeoutNow => follower::handle_leader_message(node, sender.id, term, message),
+        // A removed node's term means nothing to this group.
+        _ if group.is_leader() && !group.get_membership().contains_id(sender.id) => {}
+        _ if term > group.get_term() => group.become_follower(term, NO_ID),
+        _ if let Some(leadership) = leadership => leadership.handle_message(context, group, sender, message),
+        _ => {}
     }
 }

@@ -7,9 +7,8 @@ use curlew_storage::LogEntry;
 use curlew_types::LogIndex;
 
 use crate::api::Output;
-use crate::log::Log;
+use crate::log::{Log, convert_entry};
 use crate::message::WireEntry;
-use crate::writes::MEMBERSHIP_KIND;
 
 /// The time after which a read of the WAL is requested again.
 const WAL_READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,9 +28,7 @@ impl EntryReader {
         if index > log.get_evicted_index() {
             return Some(log.get_entry(index).clone());
         }
-        let LogEntry { term, kind, data, .. } =
-            self.loaded_entries.pop_front_if(|entry| entry.index.0 == index)?;
-        Some(WireEntry { term: term.0, is_membership: kind == MEMBERSHIP_KIND, data })
+        self.loaded_entries.pop_front_if(|entry| entry.index.0 == index).map(convert_entry)
     }
 
     /// Returns the request that loads the entry at `index`, unless it is in memory or being read.

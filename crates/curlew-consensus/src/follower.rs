@@ -2,115 +2,173 @@
 
 use std::time::Duration;
 
-use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use raft::StateRole;
 
-use crate::consensus::Consensus;
+use crate::applier::{Activity, CheckpointNeed};
 use crate::log::is_valid_entry;
 use crate::membership::{LogPosition, RaftId};
-use crate::message::{Condition, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, WireEntry};
+use crate::message::{
+    Condition, Fingerprint, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, WireEntry,
+};
+use crate::node::Node;
+use crate::voting::may_campaign;
 
-impl Consensus {
-    /// Handles a message that only a leader sends. `term` is at least this node's term.
-    pub(crate) fn handle_leader_message(
-        &mut self,
-        from: &NodeName,
-        leader_id: RaftId,
-        term: u64,
-        message: GroupMessage,
-    ) {
-        if term == self.raft.term && self.leadership.is_some() {
-            tracing::warn!("{from} also leads term {term}, so a voter's disk was rolled back");
-        }
-        if let Some(index) = self.find_contradiction(&message) {
-            return self.mark_forked(index);
-        }
-        if term > self.raft.term || self.raft.state != StateRole::Follower {
-            self.become_follower(term, leader_id);
-        }
-        self.raft.leader_id = leader_id;
-        self.note_leader_contact();
-        match message {
-            GroupMessage::Heartbeat(heartbeat) => self.handle_heartbeat(heartbeat),
-            _ if !self.condition.acknowledges() => {}
-            GroupMessage::Commit { index } => self.learn_leader_commit(index),
-            GroupMessage::Append { previous, commit_index, ref entries, may_defer_write, .. } => {
-                self.writes.set_deferral(may_defer_write.then_some(self.now));
-                self.leader_commit_index = self.leader_commit_index.max(commit_index);
-                if !self.catch_up.is_installing && is_valid_append(term, previous, entries) {
-                    self.step_raft(leader_id, term, message);
-                }
+/// A leader's proof of a majority is two round trips old when it arrives. From this round trip on, a follower
+/// proves the majority with its own probes, which take one.
+pub(crate) const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(250);
+
+/// Handles a message that only a leader sends. `term` is at least this node's term.
+pub(crate) fn handle_leader_message(node: &mut Node, leader_id: RaftId, term: u64, message: GroupMessage) {
+    if term == node.group.get_term() && node.group.is_leader() {
+        tracing::warn!("id {leader_id} also leads term {term}, so a voter's disk was rolled back");
+    }
+    if let Some(index) = find_contradiction(node, &message) {
+        return node.mark_forked(index);
+    }
+    if term > node.group.get_term() || !node.group.is_follower() {
+        node.group.become_follower(term, leader_id);
+        node.observe_group();
+    }
+    node.group.set_leader_id(leader_id);
+    node.election.record_leader_contact(&mut node.context, &node.group);
+    match message {
+        GroupMessage::Heartbeat(heartbeat) => handle_heartbeat(node, heartbeat),
+        _ if !node.trust.get_condition().acknowledges() => {}
+        GroupMessage::Commit { index } => learn_leader_commit(node, index),
+        GroupMessage::Append { previous, commit_index, ref entries, may_defer_write, .. } => {
+            node.writes.set_deferral(may_defer_write.then_some(node.context.now));
+            node.freshness.record_progress(None, commit_index);
+            if node.applier.get_activity() != Activity::Installing && is_valid_append(term, previous, entries)
+            {
+                node.group.step(leader_id, term, message);
             }
-            GroupMessage::TimeoutNow if self.may_campaign() && self.is_everything_durable() => {
-                self.step_raft(leader_id, term, message);
-            }
-            _ => {}
+        }
+        GroupMessage::TimeoutNow if may_campaign(node) => node.group.step(leader_id, term, message),
+        _ => {}
+    }
+}
+
+/// Commits up to the leader's commit index, as far as this log provably equals the leader's: an
+/// entry of the leader's term came from that leader, and so did all before it. `raft`'s own
+/// heartbeat trusts the leader's record of this log instead, and panics if the log went backwards.
+fn learn_leader_commit(Node { group, freshness, .. }: &mut Node, leader_commit_index: u64) {
+    freshness.record_progress(None, leader_commit_index);
+    let index = leader_commit_index.min(group.get_log().get_last_index());
+    group.commit_through(LogPosition { term: group.get_term(), index });
+}
+
+/// Answers at once: nothing in the response depends on a pending write.
+fn handle_heartbeat(node: &mut Node, heartbeat: Heartbeat) {
+    let (leader_id, term, now) = (node.group.get_leader_id(), node.group.get_term(), node.context.now);
+    node.election.set_leader_round_trip(Duration::from_micros(heartbeat.round_trip_us));
+    if heartbeat.must_postpone_campaign {
+        node.election.postpone_campaign();
+    }
+    let has_committed = heartbeat.commit.position.index > node.freshness.get_leader_commit_index();
+    node.trust.observe_heartbeat(node.context.run_time, has_committed, heartbeat.fence_index);
+    learn_leader_commit(node, heartbeat.commit.position.index);
+    if node.trust.get_condition() == Condition::Quarantined {
+        return node.context.send_to_id(leader_id, term, GroupMessage::FenceRequest);
+    }
+    let proof_at = heartbeat.majority_proof_us.map(|time_us| Duration::from_micros(time_us).min(now));
+    // The leader's proof takes two round trips. An older one means that its messages, and so its commits, are late.
+    let max_proof_age = Duration::from_millis(2 * MAJORITY_TIMEOUT_MS);
+    let probed_at = proof_at.filter(|at| now < *at + max_proof_age).and_then(|_| find_probed_majority(node));
+    node.freshness.record_progress(proof_at.max(probed_at), 0);
+
+    let is_missing_entries = update_checkpoint_need(node, heartbeat.position);
+    let persisted_index = node.group.get_persisted_index();
+    let is_from_leader = node.group.get_log().contains(LogPosition { term, index: persisted_index });
+    let response = HeartbeatResponse {
+        round: heartbeat.round,
+        sent_at_us: node.context.get_now_us(),
+        durable_index: if is_from_leader { persisted_index } else { node.group.get_durable_index() },
+        is_missing_entries,
+        is_eligible: node.is_eligible(),
+        write_latency: node.writes.get_latency(node.context.run_time),
+    };
+    node.context.send_to_id(leader_id, term, GroupMessage::HeartbeatResponse(response));
+}
+
+/// Returns whether this node lacks the entry at `position`, and asks for a checkpoint if the leader has compacted it.
+fn update_checkpoint_need(
+    Node { group, applier, writes, .. }: &mut Node,
+    position: FollowerPosition,
+) -> bool {
+    match position {
+        FollowerPosition::After(last)
+            if last.index > group.get_commit_index() && !group.get_log().contains(last) => {}
+        FollowerPosition::After(_) => {
+            applier.set_need(None);
+            return false;
+        }
+        FollowerPosition::Compacted(base) => {
+            group.commit_through(base);
+            let write = (base.index > group.get_commit_index()).then(|| match applier.get_need() {
+                Some(CheckpointNeed::CatchUp { write, .. }) => write,
+                _ => writes.mark_state_changed(),
+            });
+            applier.set_need(write.map(|write| CheckpointNeed::CatchUp { min_index: base.index, write }));
         }
     }
+    true
+}
 
-    /// Commits up to the leader's commit index, as far as this log provably equals the leader's: an
-    /// entry of the leader's term came from that leader, and so did all before it. `raft`'s own
-    /// heartbeat trusts the leader's record of this log instead, and panics if the log went backwards.
-    fn learn_leader_commit(&mut self, leader_commit_index: u64) {
-        self.leader_commit_index = self.leader_commit_index.max(leader_commit_index);
-        let index = leader_commit_index.min(self.get_log().get_last_index());
-        self.learn_committed_position(LogPosition { term: self.raft.term, index });
+/// Returns, on a long link, the time of the latest probes that a majority has answered in this node's term.
+fn find_probed_majority(node: &Node) -> Option<Duration> {
+    if node.election.get_leader_round_trip() < MIN_LONG_ROUND_TRIP || !node.is_settled_voter() {
+        return None;
     }
-
-    /// Commits up to `position`, which is known to be committed, if the log contains it.
-    pub(crate) fn learn_committed_position(&mut self, position: LogPosition) {
-        if position.index > self.get_commit_index() && self.get_log().contains(position) {
-            self.raft.raft_log.commit_to(position.index);
-            self.observe_raft();
+    let (context, term) = (&node.context, node.group.get_term());
+    context.peers.get_newest().compute_quorum_value(|id, name| {
+        if id == context.sender.id {
+            return Some(context.now);
         }
-    }
+        let (_, report) = context.peers.get_recent_reports().find(|(other, _)| *other == name)?;
+        let is_following = report.id == id && report.term == term && report.is_acknowledging();
+        is_following.then_some(report.probe_sent_at.min(context.now))
+    })
+}
 
-    /// Answers at once: nothing in the response depends on a pending write.
-    fn handle_heartbeat(&mut self, heartbeat: Heartbeat) {
-        let (leader_id, term) = (self.raft.leader_id, self.raft.term);
-        self.election.leader_round_trip = Duration::from_micros(heartbeat.round_trip_us);
-        if heartbeat.must_postpone_campaign {
-            self.postpone_campaign();
-        }
-        self.observe_heartbeat_in_quarantine(&heartbeat);
-        self.learn_leader_commit(heartbeat.commit.position.index);
-        if self.condition == Condition::Quarantined {
-            self.send_to_id(leader_id, term, GroupMessage::FenceRequest);
-            return;
-        }
-        let proof_at =
-            heartbeat.majority_proof_us.map(|time_us| Duration::from_micros(time_us).min(self.now));
-        // The leader's proof takes two round trips. An older one means that its messages, and so its commits, are late.
-        let max_proof_age = Duration::from_millis(2 * MAJORITY_TIMEOUT_MS);
-        let probed_at =
-            proof_at.filter(|at| self.now < *at + max_proof_age).and_then(|_| self.find_probed_majority());
-        self.majority_proof_at = self.majority_proof_at.max(proof_at).max(probed_at);
-
-        let is_missing_entries = match heartbeat.position {
-            FollowerPosition::After(last) => {
-                last.index > self.get_commit_index() && !self.get_log().contains(last)
-            }
-            FollowerPosition::Compacted(base) => {
-                self.learn_committed_position(base);
-                self.note_leader_log_base(base.index);
-                true
-            }
+/// Returns the index at which a leader's `message` contradicts this node's log, if it does.
+///
+/// Raft takes two entries of one index and term for the same entry, and never questions a committed one. A disk
+/// that was rolled back without a trace breaks both: a term can get a second leader, and a leader can lack
+/// committed entries. So every position that a leader names carries a digest of the log's contents.
+fn find_contradiction(node: &Node, message: &GroupMessage) -> Option<u64> {
+    let (log, own_commit_index) = (node.group.get_log(), node.group.get_commit_index());
+    let check = |expected: Fingerprint, leader_commit_index: u64| {
+        let index = expected.position.index;
+        let actual = log.get_fingerprint(index)?;
+        let is_contradiction = if actual.position == expected.position {
+            actual.digest.zip(expected.digest).is_some_and(|(actual, expected)| actual != expected)
+        } else {
+            index <= own_commit_index.min(leader_commit_index)
         };
-        if !is_missing_entries {
-            self.clear_checkpoint_need();
+        is_contradiction.then_some(index)
+    };
+    match message {
+        GroupMessage::Append { previous, previous_digest, commit_index, entries, .. } => {
+            // `raft` would keep its own entry of the same term, and acknowledge it as the leader's.
+            let is_different = |own: &WireEntry, entry: &WireEntry| own.term == entry.term && own != entry;
+            let different = (entries.iter().zip(previous.index.saturating_add(1)..=log.get_last_index()))
+                .find(|&(entry, index)| {
+                    index > own_commit_index && is_different(log.get_entry(index), entry)
+                });
+            let expected = Fingerprint { position: *previous, digest: *previous_digest };
+            check(expected, *commit_index).or(different.map(|(_, index)| index))
         }
-        let persisted_index = self.raft.raft_log.persisted;
-        let is_from_leader = self.get_log().contains(LogPosition { term, index: persisted_index });
-        let response = HeartbeatResponse {
-            round: heartbeat.round,
-            sent_at_us: self.get_now_us(),
-            durable_index: if is_from_leader { persisted_index } else { self.get_durable_index() },
-            is_missing_entries,
-            is_fit_to_lead: self.is_fit_to_lead(),
-            write_latency: self.get_write_latency(),
-        };
-        self.send_to_id(leader_id, term, GroupMessage::HeartbeatResponse(response));
+        GroupMessage::Heartbeat(heartbeat) => {
+            let (FollowerPosition::After(position) | FollowerPosition::Compacted(position)) =
+                heartbeat.position;
+            let commit_index = heartbeat.commit.position.index;
+            // The fence was appended after this boot, and a quarantined node accepts no entry.
+            let is_quarantined = node.trust.get_condition() == Condition::Quarantined;
+            check(heartbeat.commit, commit_index)
+                .or_else(|| check(Fingerprint { position, digest: heartbeat.position_digest }, commit_index))
+                .or(heartbeat.fence_index.filter(|index| is_quarantined && *index <= own_commit_index))
+        }
+        _ => None,
     }
 }
 

@@ -1,20 +1,21 @@
-//! What a leader does: proposals, replication, heartbeats and handover.
+//! One term as leader: proposals, heartbeats, the confirmation of reads, and handover.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_types::{LogIndex, NodeName, Term};
-use raft::StateRole;
-use raft::eraftpb::{self, Entry, MessageType};
+use curlew_storage::LogEntry;
+use curlew_types::{LogIndex, Term};
 
-use crate::api::{Refused, Writable};
-use crate::consensus::Consensus;
-use crate::membership::RaftId;
+use crate::api::Writable;
+use crate::context::Context;
+use crate::error::Refused;
+use crate::group::RaftGroup;
+use crate::membership::{NO_ID, RaftId};
 use crate::message::{BootId, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender};
-use crate::reads::PendingRead;
-use crate::replication::{AppendState, Replication};
-use crate::sync_quorum::SyncQuorum;
+use crate::replication::{AppendState, Channel, Replication};
+use crate::stalls::Stall;
 
 /// The bytes that are not yet committed and locally durable, at which proposals are refused.
 const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
@@ -22,39 +23,46 @@ const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
 const CHECK_QUORUM_TIMEOUT_COUNT: u32 = 3;
 /// A follower's round trip falls at once, and rises by this share of each longer one's excess.
 const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
+/// The requests that a leader holds. A dropped one is retried.
+const MAX_PENDING_READS: usize = 4096;
+/// With rounds further apart, syncs cost little, and no next round would soon replace a slow follower.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(2);
+/// With more uncommitted entries ahead of a proposal, the quorum is too slow, and every follower syncs.
+const MAX_UNCOMMITTED_COUNT: u64 = 1;
 
-/// How much faster a successor's writes must be than those of a leader with a slow disk. A write waits for one
-/// sync or two, so equal disks can differ by half of this.
-const MIN_SUCCESSOR_SPEEDUP: u32 = 4;
-
-/// The state of one term as leader. All times are `run_time`.
+/// All times are `run_time`.
 #[derive(Default)]
 pub(crate) struct Leadership {
     term: u64,
     started_at: Duration,
+    /// The longest election timeout, with its backoff.
+    election_timeout: Duration,
     /// The latest heartbeat round. Rounds are this node's clock in microseconds, made unique.
-    pub round: u64,
+    round: u64,
     /// The latest round that a quorum has answered.
-    pub confirmed_round: u64,
-    pub followers: BTreeMap<RaftId, Follower>,
-    pub sync_quorum: SyncQuorum,
-    pub pending_reads: VecDeque<PendingRead>,
-    /// The entry that confirms each recent request to change members, by request id and configuration index.
-    pub confirmation_indexes: BTreeMap<(u64, u64), u64>,
-    /// The id that each name asked to join under, and the `join_index` that it saw.
-    pub pending_joins: BTreeMap<NodeName, (RaftId, u64)>,
+    confirmed_round: u64,
+    /// A time on this node's clock at or after which a majority followed a leader.
+    majority_proof_at: Option<Duration>,
+    followers: BTreeMap<RaftId, Follower>,
+    /// When the newest proposal arrived, on this node's clock.
+    proposed_at: Option<Duration>,
+    /// The followers that the newest proposal does not need.
+    deferring_ids: Vec<RaftId>,
+    pending_reads: VecDeque<PendingRead>,
+    generation: u64,
     generation_start_index: u64,
+    /// The target of the running handover.
+    successor_id: Option<RaftId>,
     /// When the running handover is aborted, or else the earliest start of the next one.
     handover_deadline: Duration,
-    is_handing_over: bool,
-    /// The cause of stepping down is [`Consensus::are_appends_lost`].
+    /// This leader steps down because no quorum gets its entries.
     has_lost_appends: bool,
-    /// [`Consensus::is_awaiting_appends`] as of the last heartbeat.
+    /// See [`crate::Consensus::is_awaiting_appends`]. It is as of the last heartbeat.
     is_awaiting_appends: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Follower {
+struct Follower {
     boot_id: BootId,
     heard_at: Option<Duration>,
     answered_round: u64,
@@ -62,380 +70,329 @@ pub(crate) struct Follower {
     round_trip_us: u64,
     /// The follower's clock when it sent its latest response, and this node's when that arrived.
     clock_sample_us: Option<(u64, u64)>,
-    pub replication: Replication,
+    replication: Replication,
     fence_index: Option<u64>,
-    pub is_fit_to_lead: bool,
+    is_eligible: bool,
     write_latency: Duration,
 }
 
-impl Consensus {
-    /// Appends `data` to the log if `term` and `generation` are those of [`crate::Status::writable`].
-    ///
-    /// A refusal ends the generation, so every later proposal that was computed on top of the refused
-    /// one is refused too. Nothing is ever forwarded. Empty `data` commits as `EntryPayload::Empty`.
-    pub fn propose(
-        &mut self,
-        now: Duration,
-        term: Term,
-        generation: u64,
-        data: Bytes,
-    ) -> Result<LogIndex, Refused> {
-        self.advance_time(now);
-        if self
-            .get_writable()
-            .is_none_or(|writable| (writable.term, writable.generation) != (term, generation))
-        {
-            return Err(Refused::NotWritable);
-        }
-        if self.get_log().count_bytes(self.get_durable_index(), u64::MAX) >= MAX_PENDING_PROPOSAL_BYTES {
-            self.start_generation();
-            return Err(Refused::Overloaded);
-        }
-        self.choose_sync_quorum();
-        Ok(LogIndex(self.append_entry(Entry { data, ..Entry::default() })))
+/// A request that the leader holds until a round after `after_round` is confirmed. So a duplicated or delayed request
+/// never gets a stale index.
+pub(crate) struct PendingRead {
+    after_round: u64,
+    pub reader: Sender,
+    pub sequence: u64,
+}
+
+fn list_follower_ids(group: &RaftGroup) -> Vec<RaftId> {
+    let mut ids = Vec::from_iter(group.get_membership().get_ids().map(|(id, _)| id));
+    ids.retain(|id| *id != group.get_state().id);
+    ids.sort_unstable();
+    ids.dedup();
+    ids
+}
+
+impl Leadership {
+    pub fn new(
+        run_time: Duration,
+        group: &RaftGroup,
+        election_timeout: Duration,
+        majority_proof_at: Option<Duration>,
+    ) -> Self {
+        let (term, generation_start_index) = (group.get_term(), group.get_log().get_last_index());
+        let leadership = Self { term, started_at: run_time, election_timeout, ..Self::default() };
+        Self { majority_proof_at, generation_start_index, ..leadership }
     }
 
-    pub(crate) fn get_writable(&self) -> Option<Writable> {
-        let leadership = self.leadership.as_ref()?;
-        (!leadership.is_handing_over && !self.membership.is_forming()).then_some(Writable {
-            term: Term(leadership.term),
-            generation: self.writable_generation,
-            last_index: LogIndex(leadership.generation_start_index),
+    /// Returns why this term as leader has ended, if it has.
+    pub fn explain_end(&self, group: &RaftGroup) -> Option<&'static str> {
+        Some(match group.get_term() == self.term {
+            true if group.is_leader() => return None,
+            _ if self.has_lost_appends => "a majority answers heartbeats, but no majority gets entries",
+            _ if self.is_handing_over() => "this node handed over",
+            false => "another node started an election",
+            true if group.get_membership().is_voter(group.get_state().id) => {
+                "no majority answered, or this node was sealed or gave up its id"
+            }
+            true => "this node is no longer a voter",
         })
     }
 
-    fn start_generation(&mut self) {
-        self.writable_generation += 1;
-        if let Some(leadership) = &mut self.leadership {
-            leadership.generation_start_index = self.raft.raft_log.last_index();
-        }
+    pub fn get_majority_proof(&self) -> Option<Duration> {
+        self.majority_proof_at
     }
 
-    pub(crate) fn observe_leadership(&mut self) {
-        let led_term = (self.raft.state == StateRole::Leader).then_some(self.raft.term);
-        if led_term == self.leadership.as_ref().map(|leadership| leadership.term) {
-            return;
-        }
-        let cause = match &self.leadership {
-            _ if led_term.is_some() => "a majority voted for this node",
-            Some(leadership) if leadership.has_lost_appends => {
-                "a majority answers heartbeats, but no majority gets entries"
-            }
-            Some(leadership) if leadership.is_handing_over => "this node handed over",
-            Some(leadership) if leadership.term < self.raft.term => "another node started an election",
-            _ if self.membership.is_voter(self.raft.id) => {
-                "no majority answered, or this node gave up its id"
-            }
-            _ => "this node is no longer a voter",
-        };
-        self.log_election_event("leadership changed", cause);
-        self.leadership =
-            led_term.map(|term| Leadership { term, started_at: self.run_time, ..Leadership::default() });
-        self.start_generation();
-        self.election.leader_round_trip = Duration::ZERO;
-        self.restart_election_timer();
-        self.needs_maintenance = true;
+    pub fn is_awaiting_appends(&self) -> bool {
+        self.is_awaiting_appends
     }
 
-    /// Handles a message that only a leader cares about, in this node's term.
-    pub(crate) fn handle_follower_message(&mut self, sender: Sender, message: GroupMessage) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let follower = leadership.followers.entry(sender.id).or_default();
+    pub fn is_handing_over(&self) -> bool {
+        self.successor_id.is_some()
+    }
+
+    pub fn is_round_in_flight(&self) -> bool {
+        self.confirmed_round < self.round
+    }
+
+    pub fn get_writable(&self, group: &RaftGroup) -> Option<Writable> {
+        let (generation, last_index) = (self.generation, LogIndex(self.generation_start_index));
+        (!self.is_handing_over() && !group.get_membership().is_forming()).then_some(Writable {
+            term: Term(self.term),
+            generation,
+            last_index,
+        })
+    }
+
+    fn start_generation(&mut self, group: &RaftGroup) {
+        self.generation += 1;
+        self.generation_start_index = group.get_log().get_last_index();
+    }
+
+    pub fn propose(&mut self, now: Duration, group: &mut RaftGroup, data: Bytes) -> Result<u64, Refused> {
+        if group.get_log().count_bytes(group.get_durable_index(), u64::MAX) >= MAX_PENDING_PROPOSAL_BYTES {
+            self.start_generation(group);
+            return Err(Refused::Overloaded);
+        }
+        self.choose_sync_quorum(now, group);
+        Ok(group.append_entry(false, data))
+    }
+
+    /// Chooses the followers that sync the next entry at once.
+    ///
+    /// A sync is most of a round's cost, and a commit needs only a majority of them. While rounds are frequent and
+    /// commit promptly, the followers outside the fastest majority sync several rounds together. They still receive
+    /// and apply each at once, and acknowledge nothing before it is durable. See journal/peer-loop.md.
+    fn choose_sync_quorum(&mut self, now: Duration, group: &RaftGroup) {
+        let (own_id, mut ids) = (group.get_state().id, list_follower_ids(group));
+        ids.sort_by_key(|id| Reverse(group.get_matched_index(*id)));
+        let is_quorum =
+            |ids: &[RaftId]| group.get_membership().has_quorum(|id, _| id == own_id || ids.contains(&id));
+        let needed_count = (0..ids.len()).find(|count| is_quorum(&ids[..*count])).unwrap_or(ids.len());
+        let is_prompt = group.get_log().get_last_index() - group.get_commit_index() <= MAX_UNCOMMITTED_COUNT;
+        let is_frequent = self.proposed_at.replace(now).is_some_and(|at| now <= at + MAX_ROUND_INTERVAL);
+        self.deferring_ids = if is_prompt && is_frequent { ids.split_off(needed_count) } else { Vec::new() };
+    }
+
+    /// Handles a follower's message of this term.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        group: &mut RaftGroup,
+        sender: Sender,
+        message: GroupMessage,
+    ) {
+        let follower = self.followers.entry(sender.id).or_default();
         if follower.boot_id != sender.boot_id {
             *follower = Follower { boot_id: sender.boot_id, ..Follower::default() };
         }
-        if matches!(message, GroupMessage::AppendAccepted { .. } | GroupMessage::HeartbeatResponse(_)) {
-            follower.heard_at = Some(self.run_time);
-        }
+        let is_acknowledgement =
+            matches!(message, GroupMessage::AppendAccepted { .. } | GroupMessage::HeartbeatResponse(_));
+        follower.heard_at = is_acknowledgement.then_some(context.run_time).or(follower.heard_at);
         match message {
-            GroupMessage::AppendAccepted { index } => self.acknowledge(sender.id, index),
-            GroupMessage::AppendRejected { index, .. } => self.handle_rejection(sender.id, index, message),
-            GroupMessage::HeartbeatResponse(response) => self.handle_heartbeat_response(sender.id, response),
-            GroupMessage::FenceRequest if follower.fence_index.is_none() && !leadership.is_handing_over => {
-                follower.fence_index = Some(self.raft.raft_log.last_index() + 1);
-                self.append_entry(Entry::default());
+            GroupMessage::HeartbeatResponse(response) => {
+                self.handle_response(Channel { context, group, id: sender.id, round: self.round }, response);
             }
-            GroupMessage::ReadRequest { sequence } => self.enqueue_read(sender.id, sender.boot_id, sequence),
-            _ => {}
+            GroupMessage::FenceRequest if follower.fence_index.is_none() && self.successor_id.is_none() => {
+                follower.fence_index = Some(group.append_entry(false, Bytes::new()));
+            }
+            GroupMessage::ReadRequest { sequence } => self.enqueue_read(sender, sequence),
+            _ => group.step(sender.id, self.term, message),
+        }
+        if is_acknowledgement && self.successor_id == Some(sender.id) {
+            self.request_campaign(context, group, sender.id);
         }
     }
 
-    fn acknowledge(&mut self, id: RaftId, index: u64) {
-        if index <= self.get_log().get_last_index() {
-            self.step_raft(id, self.raft.term, GroupMessage::AppendAccepted { index });
-        }
-    }
-
-    fn handle_rejection(&mut self, id: RaftId, rejected_index: u64, message: GroupMessage) {
-        let last_index = self.get_log().get_last_index();
-        let Some(progress) = self.raft.mut_prs().get_mut(id) else { return };
-        if rejected_index == 0 || rejected_index > last_index {
-            return;
-        }
-        // `raft` ignores the rejection of an acknowledged index as stale, and would never repair a
-        // log that went backwards. Forgetting an acknowledgement is always safe.
-        if rejected_index <= progress.matched {
-            progress.matched = 0;
-            progress.become_probe();
-            progress.next_idx = rejected_index + 1;
-        }
-        self.step_raft(id, self.raft.term, message);
-    }
-
-    fn handle_heartbeat_response(&mut self, id: RaftId, response: HeartbeatResponse) {
+    fn handle_response(&mut self, mut channel: Channel, response: HeartbeatResponse) {
+        let Channel { context, group, id, .. } = &mut channel;
+        let (log, matched_index, now_us) =
+            (group.get_log(), group.get_matched_index(*id), context.get_now_us());
+        let follower = self.followers.entry(*id).or_default();
         // A follower with committed entries beyond this log has forked from it, and gets no proof of a majority.
-        if response.durable_index > self.get_log().get_last_index() {
-            return;
-        }
-        let now_us = self.get_now_us();
-        let Some(leadership) = &mut self.leadership else { return };
-        let Some(follower) = leadership.followers.get_mut(&id) else { return };
-        if response.round <= follower.answered_round || response.round > leadership.round {
+        let is_forked = response.durable_index > log.get_last_index();
+        if is_forked || response.round <= follower.answered_round || response.round > self.round {
             return;
         }
         follower.answered_round = response.round;
         let round_trip_us = now_us.saturating_sub(response.round);
-        self.stalls.link_delay.record(self.now, Duration::from_micros(round_trip_us));
-        let excess_us = round_trip_us.saturating_sub(follower.round_trip_us);
-        follower.round_trip_us =
-            round_trip_us.min(follower.round_trip_us + excess_us / ROUND_TRIP_RISE_DIVISOR);
+        context.stalls.record_stall(context.now, Stall::LinkDelay, Duration::from_micros(round_trip_us));
+        let rise_us = round_trip_us.saturating_sub(follower.round_trip_us) / ROUND_TRIP_RISE_DIVISOR;
+        follower.round_trip_us = round_trip_us.min(follower.round_trip_us + rise_us);
         follower.clock_sample_us = Some((response.sent_at_us, now_us));
-        (follower.is_fit_to_lead, follower.write_latency) = (response.is_fit_to_lead, response.write_latency);
-        if let Some(progress) = self.raft.prs().get(id) {
-            follower.replication.update_append_deadline(
-                self.run_time,
-                self.raft.store(),
-                progress.matched,
-                response.is_fit_to_lead,
-                Duration::from_micros(follower.round_trip_us),
-            );
-        }
-        self.check_follower_position(id, response.round, response.is_missing_entries);
-        let Some(progress) = self.raft.prs().get(id) else { return };
+        (follower.is_eligible, follower.write_latency) = (response.is_eligible, response.write_latency);
+        let (replication, round_trip) =
+            (&mut follower.replication, Duration::from_micros(follower.round_trip_us));
+        replication.update_deadline(context.run_time, log, matched_index, response.is_eligible, round_trip);
+        replication.check_position(&mut channel, response.round, response.is_missing_entries);
         // This also replaces a lost acknowledgement.
-        if response.durable_index > progress.matched {
-            self.acknowledge(id, response.durable_index);
-        } else if self.raft.lead_transferee == Some(id) && progress.matched == self.get_log().get_last_index()
-        {
-            // `raft` asks only once, and a successor ignores that while it applies a configuration.
-            self.raft.send_timeout_now(id);
-            self.observe_raft();
+        if response.durable_index > matched_index {
+            let message = GroupMessage::AppendAccepted { index: response.durable_index };
+            channel.group.step(channel.id, self.term, message);
         }
-        self.confirm_round();
+        self.confirm_round(channel.group);
     }
 
-    fn confirm_round(&mut self) {
-        let Some(leadership) = &mut self.leadership else { return };
-        let round = self.membership.compute_quorum_value(|id, _| match leadership.followers.get(&id) {
-            _ if id == self.raft.id => leadership.round,
+    fn confirm_round(&mut self, group: &RaftGroup) {
+        let round = group.get_membership().compute_quorum_value(|id, _| match self.followers.get(&id) {
+            _ if id == group.get_state().id => self.round,
             Some(follower) => follower.answered_round,
             None => 0,
         });
-        if round > leadership.confirmed_round {
-            leadership.confirmed_round = round;
-            if !self.membership.is_forming() {
+        if round > self.confirmed_round && group.is_leader() {
+            self.confirmed_round = round;
+            if !group.get_membership().is_forming() {
                 self.majority_proof_at = self.majority_proof_at.max(Some(Duration::from_micros(round)));
             }
         }
     }
 
     /// Returns whether `id` is this leader, or a follower that has acknowledged something lately.
-    pub(crate) fn is_responsive(&self, id: RaftId) -> bool {
-        let heard_at =
-            self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&id)?.heard_at);
-        id == self.raft.id || heard_at.is_some_and(|at| self.run_time < at + self.get_check_quorum_timeout())
+    pub fn is_responsive(&self, context: &Context, id: RaftId) -> bool {
+        let heard_at = self.followers.get(&id).and_then(|follower| follower.heard_at);
+        let timeout = self.election_timeout * CHECK_QUORUM_TIMEOUT_COUNT;
+        id == context.sender.id || heard_at.is_some_and(|at| context.run_time < at + timeout)
     }
 
-    fn get_check_quorum_timeout(&self) -> Duration {
-        self.apply_backoff(self.config.timeouts.max_election) * CHECK_QUORUM_TIMEOUT_COUNT
-    }
-
-    pub(crate) fn tick_leader(&mut self) {
-        let Some(leadership) = &mut self.leadership else { return };
-        leadership.followers.retain(|id, _| self.membership.contains_id(*id));
-        let started_at = leadership.started_at;
-        let is_established = self.run_time >= started_at + self.get_check_quorum_timeout();
-        if is_established && !self.membership.has_quorum(|id, _| self.is_responsive(id)) {
-            self.become_follower(self.raft.term, raft::INVALID_ID);
-        } else if is_established
-            && self.are_appends_lost()
-            && let Some(leadership) = &mut self.leadership
-        {
-            leadership.has_lost_appends = true;
-            self.broadcast_heartbeat();
-            self.become_follower(self.raft.term, raft::INVALID_ID);
-            self.postpone_campaign();
-        } else {
-            // A leader that has committed may hand over, since its successor's links may be faster.
-            let is_awaiting_appends = !self.raft.commit_to_current_term() && self.are_appends_in_transit();
-            if let Some(leadership) = &mut self.leadership {
-                leadership.is_awaiting_appends = is_awaiting_appends;
-            }
-            self.broadcast_heartbeat();
+    /// Sends heartbeats, or steps down if this leader cannot commit. Returns whether it has stepped down although a
+    /// quorum answers. No handover reaches the followers that get no entries, and they refuse every candidate until the
+    /// heartbeats stop.
+    pub fn handle_tick(&mut self, context: &mut Context, group: &mut RaftGroup, timeout: Duration) -> bool {
+        self.election_timeout = timeout;
+        let membership = group.get_membership();
+        let is_responsive = |id| self.is_responsive(context, id);
+        let is_in = |id, state| self.get_append_state(context, group, id) == Some(state);
+        let has_log =
+            |id| id == context.sender.id || group.get_matched_index(id) >= group.get_log().get_last_index();
+        let must_step_down = context.run_time >= self.started_at + timeout * CHECK_QUORUM_TIMEOUT_COUNT
+            && !membership.has_quorum(|id, _| is_responsive(id) && !is_in(id, AppendState::Overdue));
+        let has_lost_appends = must_step_down && membership.has_quorum(|id, _| is_responsive(id));
+        // A leader that has committed may hand over, since its successor's links may be faster.
+        self.is_awaiting_appends = !group.has_committed_in_term()
+            && !membership.has_quorum(|id, _| has_log(id))
+            && membership.has_quorum(|id, _| has_log(id) || is_in(id, AppendState::InTransit));
+        self.has_lost_appends = has_lost_appends;
+        if has_lost_appends || !must_step_down {
+            self.broadcast_heartbeat(context, group);
         }
-    }
-
-    /// Returns whether this leader cannot commit, because too few of the followers that answer heartbeats get entries.
-    /// No handover reaches the others, and they refuse every candidate until the heartbeats stop.
-    fn are_appends_lost(&self) -> bool {
-        !(self.membership).has_quorum(|id, _| {
-            self.is_responsive(id) && self.get_append_state(id) != Some(AppendState::Overdue)
-        })
-    }
-
-    /// Returns whether no quorum has the whole log, but one will if the appends that are not yet overdue arrive.
-    fn are_appends_in_transit(&self) -> bool {
-        let last_index = self.get_log().get_last_index();
-        let has_log = |id| {
-            id == self.raft.id
-                || self.raft.prs().get(id).is_some_and(|progress| progress.matched >= last_index)
-        };
-        !self.membership.has_quorum(|id, _| has_log(id))
-            && (self.membership)
-                .has_quorum(|id, _| has_log(id) || self.get_append_state(id) == Some(AppendState::InTransit))
-    }
-
-    /// Returns the state of the next append to the follower `id`, if that follower is responsive, fit and behind.
-    fn get_append_state(&self, id: RaftId) -> Option<AppendState> {
-        let follower = self.leadership.as_ref()?.followers.get(&id).filter(|_| self.is_responsive(id))?;
-        follower.replication.get_append_state(self.run_time, self.raft.prs().get(id)?.matched)
-    }
-
-    /// Returns whether this leader's first commit waits for appends whose timeouts still run. The caller must
-    /// not count that time towards [`Self::report_stall`], because a handover restarts the transfers and the timeouts.
-    pub fn is_awaiting_appends(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| leadership.is_awaiting_appends)
-    }
-
-    pub(crate) fn get_follower_ids(&self) -> Vec<RaftId> {
-        let mut ids: Vec<_> =
-            self.raft.prs().iter().map(|(id, _)| *id).filter(|id| *id != self.raft.id).collect();
-        ids.sort_unstable();
-        ids
-    }
-
-    fn broadcast_heartbeat(&mut self) {
-        if !self.is_vote_durable() {
-            return;
+        if must_step_down {
+            group.become_follower(self.term, NO_ID);
         }
-        let (now_us, commit_index) = (self.get_now_us(), self.get_commit_index());
-        let Some(leadership) = &mut self.leadership else { return };
-        leadership.round = now_us.max(leadership.round + 1);
-        let (round, has_lost_appends) = (leadership.round, leadership.has_lost_appends);
-        self.confirm_round();
-        let commit =
-            self.get_log().get_fingerprint(commit_index).expect("the commit index is within the log");
+        has_lost_appends
+    }
+
+    /// Returns the state of the next append to the follower `id`, if that follower is responsive, eligible and behind.
+    fn get_append_state(&self, context: &Context, group: &RaftGroup, id: RaftId) -> Option<AppendState> {
+        let follower = self.followers.get(&id).filter(|_| self.is_responsive(context, id))?;
+        follower.replication.get_append_state(context.run_time, group.get_matched_index(id))
+    }
+
+    fn broadcast_heartbeat(&mut self, context: &mut Context, group: &RaftGroup) {
+        self.followers.retain(|id, _| group.get_membership().contains_id(*id));
+        self.round = context.get_now_us().max(self.round + 1);
+        self.confirm_round(group);
+        let (log, commit_index) = (group.get_log(), group.get_commit_index());
+        let commit = log.get_fingerprint(commit_index).expect("the commit index is within the log");
         let proof_us = self.majority_proof_at.map(|at| at.as_micros() as u64);
-        for id in self.get_follower_ids() {
-            let (position, position_digest) = self.get_follower_position(id);
-            let running_boot_id = self.peers.find_boot(id).map(|(_, boot_id)| boot_id);
-            let follower = (self.leadership.as_ref())
-                .and_then(|leadership| leadership.followers.get(&id))
-                .filter(|follower| Some(follower.boot_id) == running_boot_id);
-            // The follower's clock had passed `sent_us` when ours read `received_us`. So this bound
-            // holds however long the heartbeat is delayed.
-            let majority_proof_us = follower.and_then(|follower| {
-                let (sent_us, received_us) = follower.clock_sample_us?;
-                sent_us.checked_add(proof_us?)?.checked_sub(received_us)
-            });
-            let fence_index =
-                follower.and_then(|follower| follower.fence_index).filter(|index| *index <= commit_index);
-            let round_trip_us = follower.map_or(0, |follower| follower.round_trip_us);
+        for id in list_follower_ids(group) {
+            let sent_index = group.get_progress(id).expect("the id is a follower").sent_index;
+            let boot_id = context.peers.find_boot(id).map(|(_, boot_id)| boot_id);
+            let follower = self.followers.get(&id).filter(|follower| Some(follower.boot_id) == boot_id);
             let heartbeat = Heartbeat {
-                round,
+                round: self.round,
                 commit,
-                position,
-                position_digest,
-                majority_proof_us,
-                fence_index,
-                round_trip_us,
-                must_postpone_campaign: has_lost_appends
-                    && self.get_append_state(id) != Some(AppendState::Overdue),
+                position: (log.get_position(sent_index))
+                    .map_or(FollowerPosition::Compacted(log.get_base()), FollowerPosition::After),
+                position_digest: log.get_digest(sent_index.max(log.get_base().index)),
+                // The follower's clock had passed `sent_us` when ours read `received_us`. So this bound
+                // holds however long the heartbeat is delayed.
+                majority_proof_us: follower.and_then(|follower| {
+                    let (sent_us, received_us) = follower.clock_sample_us?;
+                    sent_us.checked_add(proof_us?)?.checked_sub(received_us)
+                }),
+                fence_index: follower
+                    .and_then(|known| known.fence_index)
+                    .filter(|index| *index <= commit_index),
+                round_trip_us: follower.map_or(0, |follower| follower.round_trip_us),
+                must_postpone_campaign: self.has_lost_appends
+                    && self.get_append_state(context, group, id) != Some(AppendState::Overdue),
             };
-            self.send_to_id(id, self.raft.term, GroupMessage::Heartbeat(heartbeat));
+            context.send_to_id(id, self.term, GroupMessage::Heartbeat(heartbeat));
         }
     }
 
-    /// Returns the position from which the follower `id` continues, and its digest.
-    fn get_follower_position(&self, id: RaftId) -> (FollowerPosition, Option<u64>) {
-        let progress = self.raft.prs().get(id).expect("the id is a follower");
-        let (log, index) = (self.get_log(), progress.next_idx - 1);
-        let position = log
-            .get_position(index)
-            .map_or(FollowerPosition::Compacted(log.get_base()), FollowerPosition::After);
-        (position, log.get_digest(index.max(log.get_base().index)))
-    }
-
-    /// Sends each follower its new entries, or else the new commit index, and serves read barriers.
-    pub(crate) fn flush_leader(&mut self) {
-        if self.leadership.is_none() || !self.is_vote_durable() {
-            return;
+    /// Sends each follower its new entries, or else the new commit index. Starts a round if a read waits for one.
+    pub fn replicate_log(&mut self, context: &mut Context, group: &mut RaftGroup) {
+        let round = self.round;
+        for id in list_follower_ids(group) {
+            let replication = &mut self.followers.entry(id).or_default().replication;
+            replication
+                .replicate_log(&mut Channel { context, group, id, round }, self.deferring_ids.contains(&id));
         }
-        for id in self.get_follower_ids() {
-            self.replicate_to(id);
-        }
-        if self.leadership.as_ref().is_some_and(Leadership::needs_round) {
-            self.broadcast_heartbeat();
-        }
-        self.answer_reads();
-    }
-
-    pub(crate) fn is_handing_over(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| leadership.is_handing_over)
-    }
-
-    pub(crate) fn maintain_handover(&mut self) {
-        let pause = self.config.timeouts.max_election;
-        let Some(leadership) = &mut self.leadership else { return };
-        if leadership.is_handing_over && self.run_time >= leadership.handover_deadline {
-            leadership.is_handing_over = false;
-            leadership.handover_deadline = self.run_time + pause;
-            self.raft.abort_leader_transfer();
-            self.start_generation();
-        } else if !self.is_fit_to_lead() {
-            // A successor whose disk is as slow would hand over again before it has served.
-            let latency = self.get_write_latency();
-            let is_slow =
-                latency >= self.config.timeouts.stall && !self.writes.is_disk_full && !self.is_shutting_down;
-            self.start_handover_within(if is_slow { latency / MIN_SUCCESSOR_SPEEDUP } else { Duration::MAX });
+        let is_awaited =
+            round == 0 || self.pending_reads.back().is_some_and(|read| read.after_round == round);
+        if is_awaited && !self.is_round_in_flight() {
+            self.broadcast_heartbeat(context, group);
         }
     }
 
-    /// Passes leadership to the fit voter with the longest log, if there is one.
-    pub(crate) fn start_handover(&mut self) {
-        self.start_handover_within(Duration::MAX);
+    /// Passes a read of the WAL to the followers. Returns whether one awaited it, and it failed.
+    pub fn finish_read(&mut self, first_index: u64, entries: &[LogEntry]) -> bool {
+        let replications = self.followers.values_mut().map(|follower| &mut follower.replication);
+        replications.fold(false, |has_failed, next| next.finish_read(first_index, entries) | has_failed)
     }
 
-    /// Like `start_handover`, among the voters whose writes take at most `max_write_latency`.
-    fn start_handover_within(&mut self, max_write_latency: Duration) {
-        let Some(leadership) = &self.leadership else { return };
-        if leadership.is_handing_over || self.run_time < leadership.handover_deadline {
-            return;
+    pub fn enqueue_read(&mut self, reader: Sender, sequence: u64) {
+        let same_round_read = (self.pending_reads.iter_mut().rev())
+            .take_while(|read| read.after_round == self.round)
+            .find(|read| (read.reader.id, read.reader.boot_id) == (reader.id, reader.boot_id));
+        if let Some(read) = same_round_read {
+            read.sequence = read.sequence.max(sequence);
+        } else if self.pending_reads.len() < MAX_PENDING_READS {
+            self.pending_reads.push_back(PendingRead { after_round: self.round, reader, sequence });
         }
-        let Some((_, _, successor_id)) = (leadership.followers.iter())
-            .filter(|(id, follower)| follower.is_fit_to_lead && self.membership.is_voter(**id))
-            .filter(|(id, follower)| self.is_responsive(**id) && follower.write_latency <= max_write_latency)
-            .filter_map(|(id, follower)| {
-                Some((self.raft.prs().get(*id)?.matched, follower.answered_round, *id))
-            })
-            .max()
-        else {
-            return;
-        };
-        let deadline = self.run_time + self.apply_backoff(self.config.timeouts.max_election);
-        if let Some(leadership) = &mut self.leadership {
-            (leadership.is_handing_over, leadership.handover_deadline) = (true, deadline);
-            // The successor must report its fitness again before it is chosen a second time.
-            leadership.followers.entry(successor_id).or_default().is_fit_to_lead = false;
+    }
+
+    /// Returns the next read that the commit index answers.
+    pub fn pop_confirmed_read(&mut self, group: &RaftGroup) -> Option<PendingRead> {
+        // Until an entry of its own term commits, a leader's commit index may lag its predecessor's.
+        let is_current = || group.has_committed_in_term() && !group.get_membership().is_forming();
+        self.pending_reads.pop_front_if(|read| read.after_round < self.confirmed_round && is_current())
+    }
+
+    /// Aborts a handover that is overdue.
+    pub fn expire_handover(&mut self, context: &Context, group: &RaftGroup) {
+        if self.successor_id.take_if(|_| context.run_time >= self.handover_deadline).is_some() {
+            self.handover_deadline = context.run_time + context.config.timeouts.max_election;
+            self.start_generation(group);
         }
-        self.start_generation();
-        self.log_election_event("handing over", self.describe_handover_cause());
-        let command = eraftpb::Message {
-            msg_type: MessageType::MsgTransferLeader,
-            from: successor_id,
-            ..eraftpb::Message::default()
-        };
-        self.raft.step(command).expect("a leader accepts MsgTransferLeader");
-        self.observe_raft();
+    }
+
+    /// Passes leadership to the eligible voter with the longest log, if one has writes within `max_write_latency`.
+    pub fn start_handover(
+        &mut self,
+        context: &mut Context,
+        group: &RaftGroup,
+        max_write_latency: Duration,
+        cause: &str,
+    ) {
+        let successor = (self.followers.iter())
+            .filter(|(_, follower)| follower.is_eligible && follower.write_latency <= max_write_latency)
+            .filter(|(id, _)| self.is_responsive(context, **id) && group.get_membership().is_voter(**id))
+            .max_by_key(|(id, follower)| (group.get_matched_index(**id), follower.answered_round));
+        let may_start = !self.is_handing_over() && context.run_time >= self.handover_deadline;
+        let Some((&id, _)) = successor.filter(|_| may_start) else { return };
+        (self.successor_id, self.handover_deadline) = (Some(id), context.run_time + self.election_timeout);
+        // The successor must report its eligibility again before it is chosen a second time.
+        self.followers.entry(id).or_default().is_eligible = false;
+        self.start_generation(group);
+        context.stalls.log_election_event(self.term, "handing over", cause);
+        self.request_campaign(context, group, id);
+    }
+
+    /// This is repeated, because a successor ignores it while it writes, or applies a configuration.
+    fn request_campaign(&self, context: &mut Context, group: &RaftGroup, successor_id: RaftId) {
+        if group.is_leader() && group.get_matched_index(successor_id) == group.get_log().get_last_index() {
+            context.send_to_id(successor_id, self.term, GroupMessage::TimeoutNow);
+        }
     }
 }

@@ -6,43 +6,47 @@
 //!
 //! The `raft` crate decides elections, log matching and commitment. This crate owns every timer,
 //! heartbeats, flow control, read barriers, the order of writes and messages, and membership.
-//! `docs/recovery.md` states the fault model.
+//! `docs/recovery.md` states the fault model, and `docs/architecture.md` the layers of the modules.
 
 mod admin;
 mod api;
+mod applier;
 mod boot;
-mod checkpoint;
+mod bootstrap;
+mod cluster_match;
+mod config;
 mod consensus;
-mod contradiction;
+mod context;
+mod discovery;
 mod election;
 mod entry_reader;
-mod epochs;
+mod error;
 mod follower;
-mod founding;
 mod group;
 mod leader;
 mod log;
 mod membership;
 mod message;
+mod node;
 mod peers;
 mod reads;
 mod reconfiguration;
 mod recovery;
 mod rejoin;
 mod replication;
-mod restore;
 mod seal;
+mod sealing;
 mod stalls;
 mod status;
-mod sync_quorum;
+mod trust;
+mod voting;
 mod writes;
 
-pub use api::{
-    AdminError, CheckpointRefused, Config, LocalCheckpoint, Output, ReadSeqRange, Refused, StartError,
-    Status, Timeouts, Writable, WriteId,
-};
-pub use boot::StoredLog;
+pub use api::{Output, Status, Writable, WriteId};
+pub use boot::{LocalCheckpoint, StoredLog};
+pub use config::{Config, ReadSeqRange, Timeouts};
 pub use consensus::Consensus;
+pub use error::{AdminError, CheckpointRefused, Refused, StartError};
 pub use membership::{AppliedState, CommittedEntry, EntryPayload, MemberInfo, MemberRole, Membership};
 pub use message::{MESSAGE_VERSION, Message};
 

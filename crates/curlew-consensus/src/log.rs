@@ -5,36 +5,21 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_storage::DataSummary;
+use curlew_storage::{DataSummary, LogEntry};
 use curlew_types::{Epoch, LogIndex, Term};
-use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
-use serde::{Deserialize, Serialize};
 
-use crate::api::ReadSeqRange;
+use crate::config::ReadSeqRange;
 use crate::membership::{CommittedEntry, EntryPayload, Fork, LogPosition, Membership};
-use crate::message::WireEntry;
+use crate::message::{Fingerprint, WireEntry};
 
 /// What an entry costs beyond its data, so that byte limits also bound the number of entries.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
+/// The kinds of entries in the WAL.
+pub(crate) const DATA_KIND: u8 = 0;
+pub(crate) const MEMBERSHIP_KIND: u8 = 1;
 
-pub(crate) fn build_entry(index: u64, entry: WireEntry) -> Entry {
-    let entry_type = if entry.is_membership { EntryType::EntryConfChange } else { EntryType::EntryNormal };
-    Entry { entry_type, term: entry.term, index, data: entry.data, ..Entry::default() }
-}
-
-impl From<Entry> for WireEntry {
-    fn from(entry: Entry) -> Self {
-        Self { term: entry.term, is_membership: entry.entry_type != EntryType::EntryNormal, data: entry.data }
-    }
-}
-
-/// A position, with what distinguishes two logs that have different entries up to it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Fingerprint {
-    pub position: LogPosition,
-    /// The hash of the last entry with data up to `position`, unless this process has never held that entry.
-    pub digest: Option<u64>,
+pub(crate) fn convert_entry(LogEntry { term, kind, data, .. }: LogEntry) -> WireEntry {
+    WireEntry { term: term.0, is_membership: kind == MEMBERSHIP_KIND, data }
 }
 
 struct StoredEntry {
@@ -57,8 +42,6 @@ pub(crate) struct Log {
     evicted_index: u64,
     /// The decoded configurations among `entries`, in index order.
     memberships: VecDeque<Arc<Membership>>,
-    /// What `Raft::new` reads.
-    pub initial_state: (HardState, ConfState),
 }
 
 impl Log {
@@ -242,7 +225,7 @@ impl Log {
         let membership =
             entry.is_membership.then(|| self.find_membership_after(index - 1).cloned()).flatten();
         let payload = match &membership {
-            Some(membership) if membership.is_founding() => {
+            Some(membership) if membership.starts_epoch() => {
                 EntryPayload::Epoch(Epoch(membership.history.epoch))
             }
             None if !entry.data.is_empty() => EntryPayload::Data(entry.data),
@@ -258,47 +241,4 @@ pub(crate) fn is_valid_entry(entry: &WireEntry, index: u64, previous_term: u64) 
     entry.term >= previous_term.max(1)
         && (!entry.is_membership
             || Membership::decode(&entry.data).is_some_and(|membership| membership.position == position))
-}
-
-impl raft::Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        let (hard_state, conf_state) = self.initial_state.clone();
-        Ok(RaftState { hard_state, conf_state })
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        context: GetEntriesContext,
-    ) -> raft::Result<Vec<Entry>> {
-        // `raft` sends entries from many handlers and counts messages, not bytes. It gets none to send, and
-        // `replication.rs` builds the appends.
-        if context.can_async() {
-            return Err(StorageError::LogTemporarilyUnavailable.into());
-        }
-        let max_bytes = max_size.into().unwrap_or(u64::MAX);
-        Ok((low..high)
-            .take_while(|&index| index == low || self.count_bytes(low - 1, index) <= max_bytes)
-            .map(|index| build_entry(index, self.get_entry(index).clone()))
-            .collect())
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        self.get_position(index).map(|position| position.term).ok_or(StorageError::Unavailable.into())
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.get_last_index())
-    }
-
-    fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
-        // Checkpoints travel out of band. A heartbeat tells the follower to fetch one.
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
-    }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_types::{Epoch, Lineage, LogIndex, NodeName, Term};
-use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
 /// Starts an encoded configuration, and ends with its format version. Version 1 has no prefix. It starts with a
@@ -14,6 +13,10 @@ const FORMAT_PREFIX: [u8; 4] = [0, 0, 0, 2];
 
 /// The random, nonzero id of one data directory in one history. It is never reused.
 pub(crate) type RaftId = u64;
+/// Stands for no leader, or no vote.
+pub(crate) const NO_ID: RaftId = 0;
+/// `AdminError::InvalidMember` states this limit.
+pub(crate) const MAX_MEMBER_COUNT: usize = 32;
 
 /// One linear history of one cluster. `init` starts the first, and each forced recovery another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,7 +47,7 @@ pub(crate) struct LogPosition {
 pub(crate) struct Fork {
     pub history: History,
     pub last: LogPosition,
-    /// The last record up to `last`, if the founder's log showed it.
+    /// The last record up to `last`, if the bootstrap node's log showed it.
     pub last_seq: Option<u64>,
 }
 
@@ -110,7 +113,7 @@ pub struct Membership {
     pub(crate) members: BTreeMap<NodeName, Member>,
     /// The previous voters during joint consensus, and otherwise empty.
     pub(crate) outgoing_voters: BTreeMap<RaftId, NodeName>,
-    /// A name that is also in `members` is a founder whose removal is pending.
+    /// A name that is also in `members` is a bootstrap node whose removal is pending.
     pub(crate) removed_names: BTreeSet<NodeName>,
     /// Where this history left each of its ancestors, oldest first.
     pub(crate) forks: Vec<Fork>,
@@ -203,13 +206,11 @@ impl Membership {
 
     /// Returns whether Raft can be started with these ids. It panics on others.
     fn has_valid_ids(&self) -> bool {
-        let state = self.to_conf_state();
-        let mut seen_ids = BTreeSet::from([raft::INVALID_ID]);
-        let mut current_ids = state.voters.iter().chain(&state.learners);
-        let is_outgoing = |id| self.outgoing_voters.contains_key(id);
-        !state.voters.is_empty()
-            && current_ids.all(|&id| seen_ids.insert(id))
-            && !state.learners.iter().chain([&raft::INVALID_ID]).any(is_outgoing)
+        let mut seen_ids = BTreeSet::from([NO_ID]);
+        let mut non_voter_ids = self.get_learners().map(|(id, _)| id).chain([NO_ID]);
+        self.get_voters().next().is_some()
+            && self.get_voters().chain(self.get_learners()).all(|(id, _)| seen_ids.insert(id))
+            && !non_voter_ids.any(|id| self.outgoing_voters.contains_key(&id))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -226,9 +227,13 @@ impl Membership {
         MembershipVersion { recovery_count, is_formed: !self.is_forming(), epoch, index: self.position.index }
     }
 
-    /// Returns whether this is the first configuration of its history.
-    pub(crate) fn is_founding(&self) -> bool {
-        self.position.index == self.forks.last().map_or(0, |fork| fork.last.index) + 1
+    /// Returns the index of the first configuration of this history.
+    pub(crate) fn get_start_index(&self) -> u64 {
+        self.forks.last().map_or(0, |fork| fork.last.index).saturating_add(1)
+    }
+
+    pub(crate) fn starts_epoch(&self) -> bool {
+        self.position.index == self.get_start_index()
     }
 
     /// Returns whether `name` is a member, or is remembered as a removed one.
@@ -258,7 +263,7 @@ impl Membership {
         self.members.iter().filter_map(|(name, member)| Some((member.voter_id?, name)))
     }
 
-    fn get_learners(&self) -> impl Iterator<Item = (RaftId, &NodeName)> + Clone {
+    pub(crate) fn get_learners(&self) -> impl Iterator<Item = (RaftId, &NodeName)> + Clone {
         self.members.iter().filter_map(|(name, member)| Some((member.learner_id?, name)))
     }
 
@@ -281,6 +286,15 @@ impl Membership {
 
     pub(crate) fn is_voter(&self, id: RaftId) -> bool {
         self.get_voters().any(|(voter_id, _)| voter_id == id)
+    }
+
+    /// Returns whether `id` votes in either half of a joint configuration.
+    pub(crate) fn has_vote(&self, id: RaftId) -> bool {
+        self.is_voter(id) || self.outgoing_voters.contains_key(&id)
+    }
+
+    pub(crate) fn is_sole_voter(&self, id: RaftId) -> bool {
+        self.is_voter(id) && self.get_voters().chain(self.get_outgoing_voters()).all(|(other, _)| other == id)
     }
 
     /// Returns the greatest value that a quorum has reached, in both halves of a joint configuration.
@@ -306,64 +320,12 @@ impl Membership {
         self.compute_quorum_value(is_counted)
     }
 
-    /// Returns the joint configuration in which the learners of `names` replace their voters.
-    pub(crate) fn promote_learners(&self, names: &[NodeName]) -> Self {
-        let mut next = self.clone();
-        next.outgoing_voters = self.get_voters().map(|(id, name)| (id, name.clone())).collect();
-        for (_, member) in next.members.iter_mut().filter(|(name, _)| names.contains(name)) {
-            member.voter_id = member.learner_id.take();
-            member.is_awaited = false;
-        }
-        next
-    }
-
     /// Returns whether a prefix of `history` that ends at `last` can be a prefix of this history.
     pub(crate) fn extends(&self, history: History, last: LogPosition) -> bool {
         history == self.history
             || self.forks.iter().any(|fork| {
                 fork.history == history && last.index <= fork.last.index && last.term <= fork.last.term
             })
-    }
-
-    pub(crate) fn to_conf_state(&self) -> ConfState {
-        ConfState {
-            voters: self.get_voters().map(|(id, _)| id).collect(),
-            learners: self.get_learners().map(|(id, _)| id).collect(),
-            voters_outgoing: self.outgoing_voters.keys().copied().collect(),
-            ..ConfState::default()
-        }
-    }
-
-    /// Returns the changes that take `raft` from this configuration to `next`, in the same history.
-    pub(crate) fn compute_conf_changes(&self, next: &Self) -> Vec<ConfChangeV2> {
-        if self.is_joint() {
-            // An empty change leaves joint consensus, which is all that may follow it.
-            return vec![ConfChangeV2::default()];
-        }
-        let (before, after) = (self.to_conf_state(), next.to_conf_state());
-        let mut changes = Vec::new();
-        let mut push_changes = |change_type, ids: &[RaftId], excluded_ids: &[RaftId]| {
-            for &node_id in ids.iter().filter(|id| !excluded_ids.contains(id)) {
-                changes.push(ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() });
-            }
-        };
-        push_changes(ConfChangeType::AddNode, &after.voters, &before.voters);
-        push_changes(ConfChangeType::AddLearnerNode, &after.learners, &before.learners);
-        push_changes(
-            ConfChangeType::RemoveNode,
-            &[before.voters, before.learners].concat(),
-            &[after.voters, after.learners].concat(),
-        );
-        let build_change = |transition, changes: Vec<_>| ConfChangeV2 {
-            transition,
-            changes: changes.into(),
-            ..ConfChangeV2::default()
-        };
-        if next.is_joint() {
-            return vec![build_change(ConfChangeTransition::Explicit, changes)];
-        }
-        // `raft` would enter joint consensus for several changes at once, even of learners.
-        changes.into_iter().map(|change| build_change(ConfChangeTransition::Auto, vec![change])).collect()
     }
 }
 

@@ -7,12 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_protocol::admin::ReadmitReport;
 use curlew_types::NodeName;
-use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::api::AdminError;
-use crate::checkpoint::Replacement;
-use crate::log::{Fingerprint, build_entry};
+use crate::error::AdminError;
 use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
 use crate::seal::Seal;
 
@@ -35,13 +32,8 @@ impl Message {
     /// heartbeats and votes, belong on a connection where they wait for no entry.
     pub fn is_replication(&self) -> bool {
         use GroupMessage::{Append, AppendAccepted, AppendRejected, Commit};
-        matches!(
-            self.body,
-            Body::Group {
-                message: Append { .. } | AppendAccepted { .. } | AppendRejected { .. } | Commit { .. },
-                ..
-            }
-        )
+        let Body::Group { message, .. } = &self.body else { return false };
+        matches!(message, Append { .. } | AppendAccepted { .. } | AppendRejected { .. } | Commit { .. })
     }
 
     /// Returns the data of the message's entries, which the appends to all followers share with the log.
@@ -55,7 +47,7 @@ impl Message {
 }
 
 /// The sender's id, and the sync counts by which its peers detect a rollback of its disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sender {
     pub id: RaftId,
     pub boot_id: BootId,
@@ -75,12 +67,7 @@ pub(crate) enum Body {
     /// Asks for a `Report`. A node answers in every state.
     Probe(Probe),
     Report(Box<Report>),
-    /// Asks the leader to admit `id` as a learner, if the sender's `Member::join_index` is unchanged.
-    Join {
-        id: RaftId,
-        history: History,
-        join_index: u64,
-    },
+    Join(JoinRequest),
     /// A step of an admin operation, for one boot of a node.
     Command {
         to_boot_id: BootId,
@@ -88,17 +75,29 @@ pub(crate) enum Body {
         observed_at: Duration,
         command: Command,
     },
-    /// Asks the leader to make `change` to the configuration of `version`.
-    ChangeRequest {
-        request_id: u64,
-        version: MembershipVersion,
-        change: MemberChange,
-    },
+    Change(ChangeRequest),
     AdminResponse {
-        to_boot_id: BootId,
         request_id: u64,
-        result: Result<Option<ReadmitReport>, AdminError>,
+        result: AdminResult,
     },
+}
+
+pub(crate) type AdminResult = Result<Option<ReadmitReport>, AdminError>;
+
+/// Asks the leader to admit `id` as a learner, if the sender's `Member::join_index` is unchanged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct JoinRequest {
+    pub id: RaftId,
+    pub history: History,
+    pub join_index: u64,
+}
+
+/// Asks the leader to make `change`, but only on top of `version`, so that a delayed request cannot undo a later one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ChangeRequest {
+    pub request_id: u64,
+    pub version: MembershipVersion,
+    pub change: MemberChange,
 }
 
 /// What an admin operation asks of one node. Its sender repeats it until a report or a response shows its effect.
@@ -115,11 +114,11 @@ pub(crate) enum Command {
     },
 }
 
-/// The epoch that a forced recovery starts on its founder.
+/// The epoch that a forced recovery starts on its bootstrap node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RecoveryPlan {
     pub history: History,
-    /// The founder's [`Report::log_end`], for which it was chosen.
+    /// The bootstrap node's [`Report::log_end`], for which it was chosen.
     pub log_end: (History, LogPosition),
     pub term: u64,
     pub retired_epochs: BTreeSet<u64>,
@@ -183,6 +182,14 @@ pub(crate) enum GroupMessage {
     },
 }
 
+/// A position, with what distinguishes two logs that have different entries up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fingerprint {
+    pub position: LogPosition,
+    /// The hash of the last entry with data up to `position`, unless this process has never held that entry.
+    pub digest: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WireEntry {
     pub term: u64,
@@ -226,15 +233,16 @@ pub(crate) struct HeartbeatResponse {
     pub durable_index: u64,
     /// The follower lacks the entry of the heartbeat's `position`.
     pub is_missing_entries: bool,
-    pub is_fit_to_lead: bool,
+    pub is_eligible: bool,
     /// The duration of the follower's last write, or the age of a pending one if that is longer.
     pub write_latency: Duration,
 }
 
 /// How far a node's stored state can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Condition {
     /// It has never belonged to a cluster.
+    #[default]
     Empty,
     /// Its log is damaged, was rolled back, or belongs to an id that is no longer a member.
     Damaged,
@@ -261,7 +269,7 @@ impl Condition {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Probe {
-    pub sent_at_us: u64,
+    pub sent_at: Duration,
     /// Where to send the report, if the prober is not a member.
     pub address: String,
     /// Identifies the newest committed configuration that the prober knows of.
@@ -269,10 +277,12 @@ pub(crate) struct Probe {
 }
 
 /// A node's answer to a probe.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
+    pub id: RaftId,
+    pub boot_id: BootId,
     pub to_boot_id: BootId,
-    pub probe_sent_at_us: u64,
+    pub probe_sent_at: Duration,
     /// The time on the sender's clock.
     pub sent_at: Duration,
     pub condition: Condition,
@@ -296,8 +306,6 @@ pub(crate) struct Report {
     /// The sender's last entry that is committed or has data.
     pub last_significant: LogPosition,
     pub checkpoint_index: u64,
-    /// The checkpoint that the sender needs in place of its data.
-    pub replacement: Option<Replacement>,
     /// The forks of the history of `log_end`.
     pub forks: Vec<Fork>,
     /// The id of the `recover` that is running on the sender.
@@ -326,86 +334,5 @@ impl Report {
 
     pub fn get_successor(&self) -> Option<u64> {
         self.seal.as_ref()?.successor
-    }
-}
-
-impl GroupMessage {
-    /// Converts a message that `raft` wants to send. The wrapper has its own heartbeats and reads.
-    pub fn from_raft(message: eraftpb::Message) -> Option<Self> {
-        let position = LogPosition { term: message.log_term, index: message.index };
-        let commit = LogPosition { term: message.commit_term, index: message.commit };
-        Some(match message.msg_type {
-            MessageType::MsgAppend => Self::Append {
-                previous: position,
-                previous_digest: None,
-                commit_index: message.commit,
-                entries: message.entries.into_iter().map(WireEntry::from).collect(),
-                may_defer_write: false,
-            },
-            MessageType::MsgAppendResponse if message.reject => Self::AppendRejected {
-                index: message.index,
-                hint: LogPosition { term: message.log_term, index: message.reject_hint },
-            },
-            MessageType::MsgAppendResponse => Self::AppendAccepted { index: message.index },
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => Self::VoteRequest {
-                is_pre_vote: message.msg_type == MessageType::MsgRequestPreVote,
-                is_handover: message.context == raft::CAMPAIGN_TRANSFER,
-                last: position,
-                commit,
-            },
-            MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse => {
-                Self::VoteResponse {
-                    is_pre_vote: message.msg_type == MessageType::MsgRequestPreVoteResponse,
-                    is_granted: !message.reject,
-                    commit,
-                }
-            }
-            MessageType::MsgTimeoutNow => Self::TimeoutNow,
-            _ => return None,
-        })
-    }
-
-    /// Converts a message for `raft` to step, or returns `None` if the wrapper handles its kind.
-    pub fn into_raft(self, from: RaftId, term: u64) -> Option<eraftpb::Message> {
-        let mut message = eraftpb::Message { from, term, ..eraftpb::Message::default() };
-        message.msg_type = match self {
-            Self::Append { previous, commit_index, entries, .. } => {
-                (message.log_term, message.index, message.commit) =
-                    (previous.term, previous.index, commit_index);
-                message.entries = (entries.into_iter().zip(previous.index + 1..))
-                    .map(|(entry, index)| build_entry(index, entry))
-                    .collect();
-                MessageType::MsgAppend
-            }
-            Self::AppendAccepted { index } => {
-                message.index = index;
-                MessageType::MsgAppendResponse
-            }
-            Self::AppendRejected { index, hint } => {
-                (message.reject, message.index) = (true, index);
-                (message.log_term, message.reject_hint) = (hint.term, hint.index);
-                MessageType::MsgAppendResponse
-            }
-            Self::VoteRequest { is_pre_vote, is_handover, last, commit } => {
-                (message.log_term, message.index) = (last.term, last.index);
-                (message.commit_term, message.commit) = (commit.term, commit.index);
-                if is_handover {
-                    message.context = Bytes::from_static(raft::CAMPAIGN_TRANSFER);
-                }
-                if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
-            }
-            Self::VoteResponse { is_pre_vote, is_granted, commit } => {
-                (message.reject, message.commit_term, message.commit) =
-                    (!is_granted, commit.term, commit.index);
-                if is_pre_vote {
-                    MessageType::MsgRequestPreVoteResponse
-                } else {
-                    MessageType::MsgRequestVoteResponse
-                }
-            }
-            Self::TimeoutNow => MessageType::MsgTimeoutNow,
-            _ => return None,
-        };
-        Some(message)
     }
 }

@@ -11,45 +11,39 @@ use std::time::Duration;
 use curlew_types::NodeName;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Output;
-use crate::consensus::Consensus;
-use crate::founding::DISCOVERY_DURATION;
-use crate::membership::{Membership, RaftId};
-use crate::message::{Body, BootId, Condition, Probe, Report, Sender};
-use crate::reconfiguration::MAX_MEMBER_COUNT;
+use crate::config::Config;
+use crate::membership::{History, MAX_MEMBER_COUNT, Membership, RaftId};
+use crate::message::{BootId, Condition, Report, Sender};
 
 const SETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const UNSETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(40);
-/// A leader's proof of a majority is two round trips old when it arrives. From this round trip on, a follower
-/// proves the majority with its own probes, which take one.
-const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// How long a node listens before it creates a cluster. Members that are not in its `--peers` need up to
+/// 250 ms to dial it, and as long again to probe it.
+pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(1);
 /// The age of a probe up to which its report counts as the peer's current state.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(1500);
 /// How long a silent node that is neither a member nor in `--peers` is remembered.
-const NON_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const NON_MEMBER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) type Reports = BTreeMap<NodeName, Report>;
 
 #[derive(Default)]
 pub(crate) struct Peers {
-    /// The latest report of each peer.
-    views: BTreeMap<NodeName, View>,
+    now: Duration,
+    /// The newest committed configuration that any node has reported, of the epoch that this node follows.
+    newest: Arc<Membership>,
+    /// When this boot learned of `newest`, which had committed by then.
+    newest_learned_at: Duration,
+    /// The latest report of each peer, and when it arrived.
+    reports: BTreeMap<NodeName, (Report, Duration)>,
     /// The addresses of nodes that probed this one without being known, and when they last did.
     non_members: BTreeMap<NodeName, (String, Duration)>,
     addresses: BTreeMap<NodeName, String>,
     /// When each peer last sent a message of another release.
     incompatible_at: BTreeMap<NodeName, Duration>,
-    pub sync_records: BTreeMap<RaftId, SyncRecord>,
+    sync_records: BTreeMap<RaftId, SyncRecord>,
     next_probe_at: Duration,
     next_reply_probe_at: Duration,
-}
-
-pub(crate) type Views = BTreeMap<NodeName, View>;
-
-/// A node's report about itself.
-#[derive(Clone)]
-pub(crate) struct View {
-    pub sender: Sender,
-    pub report: Report,
-    received_at_us: u64,
 }
 
 /// The highest sync counts that one id has claimed.
@@ -61,441 +55,183 @@ pub(crate) struct SyncRecord {
     earlier_boots_sync_count: u64,
 }
 
+pub(crate) fn join_names<'a>(names: impl IntoIterator<Item = &'a NodeName>) -> String {
+    Vec::from_iter(names.into_iter().map(|name| &**name)).join(", ")
+}
+
 impl Peers {
-    pub fn find_boot(&self, id: RaftId) -> Option<(NodeName, BootId)> {
-        // A copy of a data directory shows the original's id until it has its own.
-        let (name, view) = self
-            .views
-            .iter()
-            .find(|(_, view)| view.sender.id == id && view.report.condition.has_valid_id())?;
-        Some((name.clone(), view.sender.boot_id))
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
+    }
+
+    pub fn get_newest(&self) -> &Arc<Membership> {
+        &self.newest
+    }
+
+    pub fn get_newest_age(&self) -> Duration {
+        self.now - self.newest_learned_at
+    }
+
+    pub fn set_newest(&mut self, membership: &Arc<Membership>) {
+        (self.newest, self.newest_learned_at) = (Arc::clone(membership), self.now);
+        let get_record = |id| self.sync_records.get(&id).copied().unwrap_or_default();
+        self.sync_records = membership.get_ids().map(|(id, _)| (id, get_record(id))).collect();
     }
 
     /// Returns the reports that answer probes sent at or after `time`.
-    pub fn get_views_since(&self, time: Duration) -> impl Iterator<Item = (&NodeName, &View)> {
-        self.views.iter().filter(move |(_, view)| view.report.probe_sent_at_us >= time.as_micros() as u64)
-    }
-}
-
-impl Consensus {
-    /// Notes that `peer` sent a message that only another release can read.
-    pub fn handle_incompatible_peer(&mut self, now: Duration, peer: NodeName) {
-        self.advance_time(now);
-        self.peers.incompatible_at.retain(|_, heard_at| self.now < *heard_at + MAX_REPORT_AGE);
-        self.peers.incompatible_at.insert(peer, self.now);
+    pub fn get_reports_since(&self, time: Duration) -> impl Iterator<Item = (&NodeName, &Report)> + Clone {
+        let reports = self.reports.iter().map(|(name, (report, _))| (name, report));
+        reports.filter(move |(_, report)| report.probe_sent_at >= time)
     }
 
-    /// Returns the members that are running another release.
-    pub(crate) fn list_incompatible_names(&self) -> Vec<NodeName> {
-        (self.peers.incompatible_at.iter())
-            .filter(|(name, heard_at)| {
-                self.now < **heard_at + MAX_REPORT_AGE && self.newest_membership.members.contains_key(*name)
-            })
-            .map(|(name, _)| name.clone())
-            .collect()
+    pub fn get_recent_reports(&self) -> impl Iterator<Item = (&NodeName, &Report)> + Clone {
+        self.get_reports_since(self.now.saturating_sub(MAX_REPORT_AGE))
     }
 
-    /// Records the sync count of a running boot, and returns whether its disk went backwards.
-    pub(crate) fn record_sync_count(&mut self, from: &NodeName, sender: Sender) -> bool {
-        let is_owner = self.newest_membership.find_name(sender.id) == Some(from);
-        let Some(record) = self.peers.sync_records.get_mut(&sender.id).filter(|_| is_owner) else {
-            return false;
-        };
-        if record.boot_id != sender.boot_id {
-            let earlier_boots_sync_count = record.earlier_boots_sync_count.max(record.sync_count);
-            *record = SyncRecord { boot_id: sender.boot_id, sync_count: 0, earlier_boots_sync_count };
-        }
-        record.sync_count = record.sync_count.max(sender.sync_count);
-        sender.boot_sync_count < record.earlier_boots_sync_count
+    /// Returns the recent reports since `time` of the peers that know this boot, and are not of another cluster.
+    pub fn get_current_reports(&self, time: Duration) -> impl Iterator<Item = (&NodeName, &Report)> {
+        self.get_reports_since(time.max(self.now.saturating_sub(MAX_REPORT_AGE)))
+            .filter(|(_, report)| report.knows_boot && !self.is_foreign(report))
     }
 
-    /// Returns whether a message comes from the running boot and current id of the peer `from`.
-    pub(crate) fn is_from_running_boot(&self, from: &NodeName, sender: Sender) -> bool {
-        let view = self.peers.views.get(from);
-        view.is_some_and(|view| (view.sender.boot_id, view.sender.id) == (sender.boot_id, sender.id))
-    }
-
-    /// Probes every peer at the next flush, which also makes them probe this node if its id changed.
-    pub(crate) fn probe_now(&mut self) {
-        self.peers.next_probe_at = Duration::ZERO;
-        self.needs_maintenance = true;
-    }
-
-    pub(crate) fn probe_peers(&mut self) {
-        let is_settled = self.operations.is_empty()
-            && self.is_settled_voter()
-            && self.has_majority()
-            && !self.has_long_link();
-        let interval = if is_settled { SETTLED_PROBE_INTERVAL } else { UNSETTLED_PROBE_INTERVAL };
-        self.peers.next_probe_at = self.peers.next_probe_at.min(self.now + interval);
-        if self.now >= self.peers.next_probe_at && self.is_identity_durable() {
-            self.peers.next_probe_at = self.now + interval;
-            for name in self.peers.addresses.keys().cloned().collect::<Vec<_>>() {
-                self.send_probe(&name);
-            }
-        }
-    }
-
-    fn has_long_link(&self) -> bool {
-        self.election.leader_round_trip >= MIN_LONG_ROUND_TRIP
-    }
-
-    /// Returns, on a long link, the time of the latest probes that a majority has answered in this node's term.
-    pub(crate) fn find_probed_majority(&self) -> Option<Duration> {
-        if !self.has_long_link() || !self.is_settled_voter() {
-            return None;
-        }
-        let sent_at_us = self.newest_membership.compute_quorum_value(|id, name| {
-            if id == self.raft.id {
-                return Some(self.get_now_us());
-            }
-            let View { sender, report, .. } = self.peers.views.get(name)?;
-            (sender.id == id && report.term == self.raft.term && report.is_acknowledging())
-                .then_some(report.probe_sent_at_us)
-        });
-        sent_at_us.map(|time_us| Duration::from_micros(time_us).min(self.now))
-    }
-
-    pub(crate) fn send_probe(&mut self, to: &NodeName) {
-        let address = self.config.peers[&self.config.name].clone();
-        let membership_key = self.newest_membership.get_key();
-        self.send(to, Body::Probe(Probe { sent_at_us: self.get_now_us(), address, membership_key }));
-    }
-
-    pub(crate) fn handle_probe(&mut self, from: &NodeName, sender: Sender, probe: Probe) {
-        if !self.config.peers.contains_key(from) && !self.newest_membership.members.contains_key(from) {
-            if self.peers.non_members.len() >= MAX_MEMBER_COUNT && !self.peers.non_members.contains_key(from)
-            {
-                return;
-            }
-            self.peers.non_members.insert(from.clone(), (probe.address, self.now));
-            self.publish_peers();
-        }
-        let knows_boot = self.is_from_running_boot(from, sender);
-        let record = self
-            .peers
-            .sync_records
-            .get(&sender.id)
-            .filter(|_| self.newest_membership.find_name(sender.id) == Some(from));
-        let remembered_sync_count = record.map(|record| {
-            let is_same_boot = record.boot_id == sender.boot_id;
-            (sender.id, record.earlier_boots_sync_count.max(if is_same_boot { 0 } else { record.sync_count }))
-        });
-        let report = Report {
-            to_boot_id: sender.boot_id,
-            probe_sent_at_us: probe.sent_at_us,
-            membership: (probe.membership_key != self.newest_membership.get_key())
-                .then(|| Arc::clone(&self.newest_membership)),
-            knows_boot,
-            remembered_sync_count,
-            ..self.build_report()
-        };
-        self.send(from, Body::Report(Box::new(report)));
-        // Two nodes that know nothing of each other would otherwise answer probes with probes forever.
-        if !knows_boot && self.now >= self.peers.next_reply_probe_at {
-            self.peers.next_reply_probe_at = self.now + UNSETTLED_PROBE_INTERVAL / 4;
-            self.probe_now();
-        }
-    }
-
-    fn build_report(&self) -> Report {
-        let (log_history, now_us) = (self.get_log_end_membership().history, self.get_now_us());
-        Report {
-            to_boot_id: self.boot_id,
-            probe_sent_at_us: now_us,
-            sent_at: self.now,
-            condition: self.condition,
-            seal: self.seal.get_seal().cloned(),
-            is_durable: self.is_seal_durable(),
-            knows_boot: true,
-            is_leader: self.leadership.is_some(),
-            has_read_error: self.rejoin.has_read_error,
-            is_forked: self.rejoin.is_forked,
-            term: self.raft.term,
-            log_end: (log_history, self.get_log().get_last()),
-            history: self.get_own_history(),
-            commit: self
-                .get_log()
-                .get_position(self.get_commit_index())
-                .expect("the commit index is within the log"),
-            last_significant: self.get_log().find_last_nonempty(self.get_commit_index()),
-            checkpoint_index: self.catch_up.checkpoint_index,
-            replacement: self.catch_up.replacement,
-            forks: self.get_log_end_membership().forks.clone(),
-            recovery_id: self.find_recovery_id(),
-            membership_key: self.newest_membership.get_key(),
-            membership: None,
-            is_creating_cluster: self.is_creating_cluster(),
-            configured_names: self
-                .config
-                .peers
-                .keys()
-                .filter(|_| self.condition == Condition::Empty)
-                .cloned()
-                .collect(),
-            remembered_sync_count: None,
-        }
-    }
-
-    /// Returns the last configuration in the log, committed or not.
-    pub(crate) fn get_log_end_membership(&self) -> &Arc<Membership> {
-        self.get_log().get_memberships().back().unwrap_or(&self.membership)
-    }
-
-    pub(crate) fn handle_report(&mut self, from: &NodeName, sender: Sender, report: Report) {
-        // Another boot or id is the later one only if it answers a probe that left after the last
-        // report had arrived.
-        let is_newest = self.peers.views.get(from).is_none_or(|view| {
-            if (view.sender.boot_id, view.sender.id) == (sender.boot_id, sender.id) {
-                report.probe_sent_at_us >= view.report.probe_sent_at_us
-            } else {
-                report.probe_sent_at_us > view.received_at_us
-            }
-        });
-        if report.to_boot_id != self.boot_id || !is_newest || !self.peers.addresses.contains_key(from) {
-            return;
-        }
-        self.observe_epochs(&report);
-        if report.condition != Condition::Empty {
-            if let Some(membership) = &report.membership {
-                self.forget_abandoned_history();
-                self.learn_membership(membership);
-            }
-            let (history, position) = report.membership_key;
-            // A removed voter may be the only node left that knows that its removal committed.
-            if self.leadership.is_none() && history == self.get_log_end_membership().history {
-                self.learn_committed_position(position);
-            }
-        }
-        if let Some((id, sync_count)) = report.remembered_sync_count {
-            self.check_remembered_sync_count(from, id, sync_count);
-        }
-        self.record_sync_count(from, sender);
-        self.peers.views.insert(from.clone(), View { sender, report, received_at_us: self.get_now_us() });
-        if self.condition == Condition::Empty
-            && self.list_silent_names(&self.collect_views(Duration::ZERO)).is_empty()
-        {
-            self.forget_abandoned_history();
-        }
-        self.needs_maintenance = true;
-    }
-
-    /// An empty node forgets a history that no node with data reports any more. It could otherwise
-    /// wait forever to join one whose founder is lost, while another history waits for it.
-    fn forget_abandoned_history(&mut self) {
-        let history = self.newest_membership.history;
-        let is_reported = |view: &View| {
-            view.report.condition != Condition::Empty && view.report.membership_key.0 == history
-        };
-        if self.condition == Condition::Empty && !self.get_recent_views().any(|(_, view)| is_reported(view)) {
-            self.newest_membership = Arc::default();
-        }
-    }
-
-    /// Returns whether all of `--peers` answer, and only removed nodes have lately answered with data of the known cluster.
-    pub(crate) fn is_cluster_gone(&self) -> bool {
-        let is_answering = |name: &NodeName| {
-            *name == self.config.name || self.get_recent_views().any(|(other, _)| other == name)
-        };
-        let mut views = self.peers.get_views_since(self.now.saturating_sub(NON_MEMBER_TIMEOUT));
-        self.config.peers.keys().all(is_answering)
-            && views.all(|(name, view)| {
-                view.report.condition == Condition::Empty
-                    || self.is_foreign(view)
-                    || (self.newest_membership.removed_names.contains(name)
-                        && !view.report.condition.has_valid_id())
-            })
-    }
-
-    pub(crate) fn get_recent_views(&self) -> impl Iterator<Item = (&NodeName, &View)> {
-        self.peers.get_views_since(self.now.saturating_sub(MAX_REPORT_AGE))
-    }
-
-    /// Adopts a committed configuration as the newest one, if it is newer and of this node's cluster.
-    pub(crate) fn learn_membership(&mut self, membership: &Arc<Membership>) {
-        let (cluster_id, newest) = (membership.history.cluster_id, &self.newest_membership);
-        let is_member = |name: &NodeName| membership.members.contains_key(name);
-        let is_newer =
-            if membership.is_empty() || self.get_cluster_id().is_some_and(|own_id| own_id != cluster_id) {
-                false
-            } else if self.get_cluster_id().is_none() && !self.config.peers.keys().any(is_member) {
-                // It concerns only a former use of this node's address, and so do the configurations before it.
-                if newest.history == membership.history && newest.position < membership.position {
-                    self.set_newest_membership(&Arc::default());
-                }
-                false
-            } else if newest.is_empty() {
-                true
-            } else if newest.history == membership.history {
-                membership.position.index > newest.position.index
-            } else if newest.history.cluster_id == cluster_id {
-                self.is_followed_epoch(membership)
-            } else {
-                self.is_preferred_cluster(membership)
-            };
-        if is_newer {
-            self.set_newest_membership(membership);
-        }
-    }
-
-    pub(crate) fn set_newest_membership(&mut self, membership: &Arc<Membership>) {
-        self.newest_membership = Arc::clone(membership);
-        self.membership_learned_at = self.now;
-        self.peers.sync_records.retain(|id, _| membership.contains_id(*id));
-        for (id, _) in membership.get_ids() {
-            self.peers.sync_records.entry(id).or_default();
-        }
-        self.needs_maintenance = true;
-    }
-
-    /// Returns whether `view` is of a node whose data belongs to another cluster than `newest_membership`.
-    fn is_foreign(&self, view: &View) -> bool {
-        let (history, position) = view.report.membership_key;
-        view.report.condition != Condition::Empty
+    /// Returns whether `report` is of a node whose data belongs to another cluster than `newest`.
+    pub fn is_foreign(&self, report: &Report) -> bool {
+        let (history, position) = report.membership_key;
+        report.condition != Condition::Empty
             && position.index > 0
-            && !self.newest_membership.is_empty()
-            && history.cluster_id != self.newest_membership.history.cluster_id
+            && !self.newest.is_empty()
+            && history.cluster_id != self.newest.history.cluster_id
     }
 
-    /// Returns why `--peers` may be meant for another cluster than this node's data directory. A peer's last report
-    /// counts however old it is.
-    pub(crate) fn explain_unconfirmed_cluster(&self) -> Option<String> {
-        self.get_cluster_id()?;
-        let (peers, newest) = (&self.config.peers, &self.newest_membership);
-        let listing_clusters = (self.peers.views.iter())
-            .filter(|(name, view)| self.is_foreign(view) && peers.contains_key(*name))
-            .filter_map(|(name, view)| {
-                Some((name, view.report.membership.as_ref()?.find_cluster_id(&self.config.name)?))
-            });
-        let has_most_peers = |cluster_id| {
-            2 * listing_clusters.clone().filter(|(_, other)| *other == cluster_id).count() > peers.len()
-        };
-        if let Some((peer, _)) = listing_clusters.clone().find(|(_, cluster_id)| has_most_peers(*cluster_id))
-        {
-            return Some(format!(
-                "its data directory is of another cluster than {peer} in --peers; correct --peers, \
-                 or empty the data directory to make it join"
-            ));
-        }
-        let unconfirmed_names = peers.keys().filter(|name| {
-            **name != self.config.name
-                && !newest.has_had_name(name)
-                && self.peers.views.get(*name).is_none_or(|view| self.is_foreign(view))
-        });
-        (!newest.is_empty() && 2 * unconfirmed_names.clone().count() >= peers.len()).then(|| {
-            format!(
-                "no answer from {}, which --peers lists and this node's membership lacks, confirms its cluster, so its \
-                 data directory may be old or another cluster's; start them, correct --peers, or empty the directory",
-                Vec::from_iter(unconfirmed_names.map(|name| &**name)).join(", ")
-            )
-        })
+    /// Returns whether a peer that satisfies `is_counted` has recently reported a configuration of `history`.
+    pub fn is_reported(&self, history: History, is_counted: impl Fn(&Report) -> bool) -> bool {
+        self.get_recent_reports().any(|(_, report)| report.membership_key.0 == history && is_counted(report))
     }
 
-    /// Returns how many names in `--peers` answer with data of the cluster of `membership`.
-    fn count_cluster_peers(&self, membership: &Membership) -> usize {
-        (self.get_recent_views())
-            .filter(|(name, view)| {
-                self.config.peers.contains_key(*name)
-                    && view.report.condition != Condition::Empty
-                    && view.report.membership_key.0.cluster_id == membership.history.cluster_id
-            })
-            .count()
-    }
-
-    /// Returns whether a node without a cluster turns from that of `newest_membership` to that of `other`.
-    fn is_preferred_cluster(&self, other: &Membership) -> bool {
-        let get_rank = |membership: &Membership| {
-            let member = membership.members.get(&self.config.name)?;
-            Some((member.is_awaited, self.count_cluster_peers(membership)))
-        };
-        get_rank(other) > get_rank(&self.newest_membership)
-    }
-
-    /// Returns why a node without a cluster does not join that of `newest_membership`, which lists it. Another
-    /// cluster may list it too, and `--peers` tells which one it is meant for.
-    pub(crate) fn explain_cluster_ambiguity(&self) -> Option<String> {
-        let (peers, newest) = (&self.config.peers, &self.newest_membership);
-        if self.get_cluster_id().is_some() || newest.members.get(&self.config.name)?.is_awaited {
-            return None;
-        }
-        if peers.len() > 1 && !peers.keys().any(|name| *name != self.config.name && newest.has_had_name(name))
-        {
-            return Some(
-                "a cluster lists this node, but none of the other nodes in --peers; add one of its members to \
-                 --peers, or remove this node from that cluster"
-                    .to_owned(),
-            );
-        }
-        let peer_count = self.count_cluster_peers(newest);
-        let competitor = self.get_recent_views().find(|(name, view)| {
-            peers.contains_key(*name)
-                && self.is_foreign(view)
-                && view.report.membership.as_ref().is_some_and(|other| {
-                    other.members.contains_key(&self.config.name)
-                        && self.count_cluster_peers(other) >= peer_count
-                })
-        });
-        if let Some((name, _)) = competitor {
-            return Some(format!(
-                "two clusters list this node, and {name} in --peers is of the other one; correct --peers, or stop \
-                 the nodes of the cluster that is not needed"
-            ));
-        }
-        (self.run_time < DISCOVERY_DURATION && 2 * (peer_count + 1) <= peers.len())
-            .then(|| "waiting for more of --peers to answer before it joins a cluster".to_owned())
-    }
-
-    /// Forgets the reports of other clusters' nodes. Those that are running report again.
-    pub(crate) fn forget_foreign_peers(&mut self) {
-        let mut views = std::mem::take(&mut self.peers.views);
-        views.retain(|_, view| !self.is_foreign(view));
-        self.peers.views = views;
-    }
-
-    /// Returns the members that answer with another cluster's data.
-    pub(crate) fn list_foreign_names(&self) -> Vec<NodeName> {
-        (self.get_recent_views())
-            .filter(|(name, view)| {
-                self.newest_membership.members.contains_key(*name) && self.is_foreign(view)
-            })
-            .map(|(name, _)| name.clone())
-            .collect()
-    }
-
-    /// Returns this node's own report, and the recent ones that answer probes sent at or after `since`. A node
-    /// of another cluster counts as silent.
-    pub(crate) fn collect_views(&self, since: Duration) -> BTreeMap<NodeName, View> {
-        let own_view = View { sender: self.get_sender(), report: self.build_report(), received_at_us: 0 };
-        (self.peers.get_views_since(since.max(self.now.saturating_sub(MAX_REPORT_AGE))))
-            .filter(|(_, view)| view.report.knows_boot && !self.is_foreign(view))
-            .map(|(name, view)| (name.clone(), view.clone()))
-            .chain([(self.config.name.clone(), own_view)])
-            .collect()
+    pub fn find_boot(&self, id: RaftId) -> Option<(NodeName, BootId)> {
+        // A copy of a data directory shows the original's id until it has its own.
+        let is_owner = |report: &Report| report.id == id && report.condition.has_valid_id();
+        let (name, (report, _)) = self.reports.iter().find(|(_, (report, _))| is_owner(report))?;
+        Some((name.clone(), report.boot_id))
     }
 
     /// Returns the peer that last reported to lead the newest history, in the highest term.
-    pub(crate) fn find_reported_leader(&self) -> Option<NodeName> {
-        self.get_recent_views()
-            .filter(|(_, view)| view.report.is_leader)
-            .filter(|(_, view)| view.report.membership_key.0 == self.newest_membership.history)
-            .max_by_key(|(_, view)| view.report.term)
+    pub fn find_reported_leader(&self) -> Option<NodeName> {
+        self.get_recent_reports()
+            .filter(|(_, report)| report.is_leader && report.membership_key.0 == self.newest.history)
+            .max_by_key(|(_, report)| report.term)
             .map(|(name, _)| name.clone())
     }
 
-    /// Emits the peers' addresses if they changed.
-    pub(crate) fn publish_peers(&mut self) {
-        let Peers { non_members, addresses, views, .. } = &mut self.peers;
-        non_members.retain(|_, (_, heard_at)| self.now < *heard_at + NON_MEMBER_TIMEOUT);
-        let mut current: BTreeMap<&NodeName, &String> =
-            (non_members.iter().map(|(name, (address, _))| (name, address)))
-                .chain(self.newest_membership.members.iter().map(|(name, member)| (name, &member.address)))
-                .chain(&self.config.peers)
-                .collect();
-        current.remove(&self.config.name);
-        if !current.iter().map(|(name, address)| (*name, *address)).eq(addresses.iter()) {
-            *addresses = current.into_iter().map(|(name, address)| (name.clone(), address.clone())).collect();
-            views.retain(|name, _| addresses.contains_key(name));
-            self.outputs.push_back(Output::Peers(addresses.clone()));
+    /// Returns whether a message comes from the running boot and current id of the peer `from`.
+    pub fn is_running_boot(&self, from: &NodeName, sender: Sender) -> bool {
+        self.reports.get(from).is_some_and(|(last, _)| (last.boot_id, last.id) == (sender.boot_id, sender.id))
+    }
+
+    /// Stores `report` unless a later one of its peer has arrived, and returns whether it did.
+    pub fn insert_report(&mut self, from: &NodeName, sender: Sender, report: &Report) -> bool {
+        // Another boot or id is the later one only if it answers a probe that left after the last report had arrived.
+        let is_newest = self.addresses.contains_key(from)
+            && self.reports.get(from).is_none_or(|(last, received_at)| {
+                report.probe_sent_at > *received_at
+                    || (self.is_running_boot(from, sender) && report.probe_sent_at >= last.probe_sent_at)
+            });
+        if is_newest {
+            self.reports.insert(from.clone(), (report.clone(), self.now));
         }
+        is_newest
+    }
+
+    /// Forgets the reports of other clusters' nodes. Those that are running report again.
+    pub fn forget_foreign_reports(&mut self) {
+        let mut reports = std::mem::take(&mut self.reports);
+        reports.retain(|_, (report, _)| !self.is_foreign(report));
+        self.reports = reports;
+    }
+
+    pub fn record_incompatible(&mut self, peer: NodeName) {
+        self.incompatible_at.retain(|_, heard_at| self.now < *heard_at + MAX_REPORT_AGE);
+        self.incompatible_at.insert(peer, self.now);
+    }
+
+    /// Returns whether `name` is running another release.
+    pub fn is_incompatible(&self, name: &NodeName) -> bool {
+        self.incompatible_at.get(name).is_some_and(|heard_at| self.now < *heard_at + MAX_REPORT_AGE)
+    }
+
+    pub fn get_sync_records(&self) -> &BTreeMap<RaftId, SyncRecord> {
+        &self.sync_records
+    }
+
+    pub fn set_sync_records(&mut self, records: BTreeMap<RaftId, SyncRecord>) {
+        self.sync_records = records;
+    }
+
+    /// Returns the highest sync count that earlier boots of `sender`'s id have claimed, if `from` owns that id.
+    pub fn find_earlier_sync_count(&self, from: &NodeName, sender: Sender) -> Option<u64> {
+        let record = self.sync_records.get(&sender.id)?;
+        let last_count = if record.boot_id == sender.boot_id { 0 } else { record.sync_count };
+        (self.newest.find_name(sender.id)? == from).then_some(record.earlier_boots_sync_count.max(last_count))
+    }
+
+    /// Records the sync count of a running boot, and returns whether its disk went backwards.
+    pub fn record_sync_count(&mut self, from: &NodeName, sender: Sender) -> bool {
+        let Some(earlier_boots_sync_count) = self.find_earlier_sync_count(from, sender) else { return false };
+        let record = self.sync_records.entry(sender.id).or_default();
+        let sync_count =
+            sender.sync_count.max(if record.boot_id == sender.boot_id { record.sync_count } else { 0 });
+        *record = SyncRecord { boot_id: sender.boot_id, sync_count, earlier_boots_sync_count };
+        sender.boot_sync_count < earlier_boots_sync_count
+    }
+
+    /// Remembers the `address` of a prober that is not known otherwise. Returns false if there are too many.
+    pub fn admit_prober(&mut self, config: &Config, name: &NodeName, address: String) -> bool {
+        let is_known = config.peers.contains_key(name) || self.newest.members.contains_key(name);
+        let has_capacity = self.non_members.len() < MAX_MEMBER_COUNT || self.non_members.contains_key(name);
+        if !is_known && has_capacity {
+            self.non_members.insert(name.clone(), (address, self.now));
+        }
+        is_known || has_capacity
+    }
+
+    /// Returns the peers' addresses if they have changed.
+    pub fn poll_addresses(&mut self, config: &Config) -> Option<BTreeMap<NodeName, String>> {
+        self.non_members.retain(|_, (_, heard_at)| self.now < *heard_at + NON_MEMBER_TIMEOUT);
+        let current: BTreeMap<_, _> = (self.non_members.iter().map(|(name, (address, _))| (name, address)))
+            .chain(self.newest.members.iter().map(|(name, member)| (name, &member.address)))
+            .chain(&config.peers)
+            .filter(|(name, _)| **name != config.name)
+            .collect();
+        if current.iter().map(|(name, address)| (*name, *address)).eq(&self.addresses) {
+            return None;
+        }
+        self.addresses = current.into_iter().map(|(name, address)| (name.clone(), address.clone())).collect();
+        self.reports.retain(|name, _| self.addresses.contains_key(name));
+        Some(self.addresses.clone())
+    }
+
+    pub fn expire_probe_timer(&mut self) {
+        self.next_probe_at = Duration::ZERO;
+    }
+
+    /// Returns whether a probe of an unknown boot may be answered with probes. Two nodes that know nothing of each
+    /// other would otherwise do that without a pause.
+    pub fn poll_reply_probe(&mut self) -> bool {
+        let is_due = self.now >= self.next_reply_probe_at;
+        if is_due {
+            self.next_reply_probe_at = self.now + UNSETTLED_PROBE_INTERVAL / 4;
+        }
+        is_due
+    }
+
+    /// Returns the peers to probe now.
+    pub fn poll_probes(&mut self, is_settled: bool) -> Vec<NodeName> {
+        let interval = if is_settled { SETTLED_PROBE_INTERVAL } else { UNSETTLED_PROBE_INTERVAL };
+        self.next_probe_at = self.next_probe_at.min(self.now + interval);
+        if self.now < self.next_probe_at {
+            return Vec::new();
+        }
+        self.next_probe_at = self.now + interval;
+        self.addresses.keys().cloned().collect()
     }
 }

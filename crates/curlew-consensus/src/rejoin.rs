@@ -1,334 +1,187 @@
-//! How a node comes to take part: under a new id as a learner, or under its old id after quarantine.
-//!
-//! A restarted node may run on an old copy of its disk without any trace of that. It then has
-//! forgotten acknowledgements and votes, which may still be in flight. So it stays silent until a
-//! leader has committed a *fence*: an entry appended after this boot, and acknowledged by a majority
-//! without this node.
-//!
-//! - The leader's log up to the fence holds every entry that the earlier self helped to commit, or
-//!   still can. The node votes only once it holds the fence.
-//! - A campaign that the earlier self voted in began before the fence existed. If its term is above
-//!   the leader's, it needs a vote from a node that acknowledged the fence. That node had not voted
-//!   in it before, and refuses afterwards because its log is newer. So the forgotten vote is void.
-//! - Holding the fence, the node votes only in terms above the leader's, so it cannot add a second
-//!   vote to a term that has a leader.
+//! How a node joins an epoch under a new id: with an empty or distrusted disk, or sealed, on an operator's command.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::NodeName;
-use rand::Rng;
-use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
+use curlew_protocol::admin::ReadmitReport;
+use curlew_types::Epoch;
 
 use crate::api::Output;
-use crate::checkpoint::{CatchUp, Replacement};
-use crate::consensus::{ApplierProgress, Consensus};
-use crate::founding::DISCOVERY_DURATION;
-use crate::group::build_hard_state;
-use crate::membership::{Fork, History, LogPosition, Membership, MembershipVersion, RaftId};
-use crate::message::{Body, Condition, Heartbeat, Report};
-use crate::peers::Views;
+use crate::applier::{Activity, CheckpointNeed};
+use crate::cluster_match::explain_cluster_ambiguity;
+use crate::error::AdminError;
+use crate::group::GroupState;
+use crate::membership::{Fork, History, Membership, NO_ID, RaftId};
+use crate::message::{Body, Condition, JoinRequest};
+use crate::node::Node;
+use crate::seal::KeptFiles;
+use crate::sealing;
+use crate::trust::{Damage, Identity, Trust};
 
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
+const KEEP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The id of a data directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Identity {
-    pub id: RaftId,
-    pub history: History,
-    /// A configuration that contains `id`. The id is retired once a later one lacks it.
-    pub admitted_version: MembershipVersion,
-    /// The epochs that `history` has retired. The log may not hold an entry of `history` yet.
-    #[serde(skip)]
-    pub retired_epochs: BTreeSet<u64>,
-}
+type ReadmitResult = Result<ReadmitReport, AdminError>;
 
+#[derive(Default)]
 pub(crate) struct Rejoin {
-    /// The id under which this boot will join next. It is stored only once a leader has admitted it.
-    pub next_id: RaftId,
-    /// The history that may already contain `next_id`.
-    next_id_history: Option<History>,
-    /// Why the stored id cannot be used, for operators.
-    pub distrust_reason: String,
-    /// The device failed to read files that the stored id needs. They are unchanged, and a restart may load them.
-    pub has_read_error: bool,
-    /// The directory holds only the first checkpoint of a restore, so another restore may replace it.
-    pub is_restore_interrupted: bool,
-    /// The log has contradicted a leader's.
-    pub is_forked: bool,
-    /// The end of the log that this boot found.
-    pub boot_last_index: u64,
-    pub fence_index: u64,
-    /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
-    unconfirmed_until: Duration,
-    /// The `run_time` since which this node has reached a majority, and no leader has made progress.
-    pub waiting_since: Duration,
+    /// The id under which this boot asks to join a history. It is stored only once a leader has admitted it.
+    next_id: Option<(History, RaftId)>,
     next_join_at: Duration,
+    /// The request id of the last `member readmit`, when it arrived, and its result.
+    readmission: Option<(u64, Duration, Option<ReadmitResult>)>,
 }
 
 impl Rejoin {
-    pub fn new(rng: &mut ChaCha8Rng) -> Self {
-        Self {
-            next_id: draw_raft_id(rng),
-            next_id_history: None,
-            distrust_reason: String::new(),
-            has_read_error: false,
-            is_restore_interrupted: false,
-            is_forked: false,
-            boot_last_index: 0,
-            fence_index: 0,
-            unconfirmed_until: Duration::ZERO,
-            waiting_since: Duration::ZERO,
-            next_join_at: Duration::ZERO,
-        }
-    }
-}
-
-pub(crate) fn draw_raft_id(rng: &mut ChaCha8Rng) -> RaftId {
-    rng.random_range(1..=RaftId::MAX)
-}
-
-impl Consensus {
-    /// Confirms an [`Output::DiscardAppliedState`]. No `handle_applied` for the old state may follow.
-    pub fn handle_applied_state_discarded(&mut self, now: Duration) {
-        self.advance_time(now);
-        self.applier.is_discarding = false;
-        self.needs_maintenance = true;
-    }
-
-    /// Returns the cluster that this node's data belongs to.
-    pub(crate) fn get_cluster_id(&self) -> Option<u64> {
-        let own_history = (!self.membership.is_empty()).then_some(self.membership.history);
-        own_history
-            .or(self.identity.as_ref().map(|identity| identity.history))
-            .map(|history| history.cluster_id)
-    }
-
-    /// Gives up the stored id. The log stays, in case a forced recovery needs it.
-    pub(crate) fn distrust(&mut self, condition: Condition, reason: String) {
-        tracing::warn!("this node must rejoin under a new id: {reason}");
-        self.condition = condition;
-        self.rejoin.distrust_reason = reason;
-        self.stop_participating();
-    }
-
-    pub(crate) fn stop_participating(&mut self) {
-        self.majority_proof_at = None;
-        self.catch_up.needed_index = None;
-        self.writes.drop_messages_before(u64::MAX);
-        self.writes.is_state_changed = true;
-        self.become_follower(self.raft.term, raft::INVALID_ID);
-    }
-
-    pub(crate) fn check_remembered_sync_count(&mut self, peer: &NodeName, id: RaftId, sync_count: u64) {
-        let found_count = self.writes.boot_sync_count;
-        let is_intact = self.condition.has_valid_id() || self.condition == Condition::Copied;
-        if is_intact && id == self.raft.id && sync_count > found_count {
-            let reason =
-                format!("its disk is old: it records {found_count} syncs, but {peer} remembers {sync_count}");
-            self.distrust(Condition::Damaged, reason);
-        }
-    }
-
-    pub(crate) fn observe_heartbeat_in_quarantine(&mut self, heartbeat: &Heartbeat) {
-        // A leader that commits without this node will commit the fence too.
-        if self.condition == Condition::CatchingUp
-            || heartbeat.commit.position.index > self.leader_commit_index
+    /// Gives up an id that is no longer a member, ends a quarantine, or joins under a new id.
+    pub fn maintain_identity(&mut self, node: &mut Node) {
+        let newest = node.context.peers.get_newest();
+        if let Some(own) = node.trust.get_identity().filter(|_| node.trust.get_condition().has_valid_id())
+            && newest.history == own.history
+            && newest.get_version() >= own.admitted_version
+            && !newest.contains_id(own.id)
         {
-            self.rejoin.waiting_since = self.run_time;
+            node.distrust_id(Damage { reason: "its id is no longer a member".into(), ..Damage::default() });
         }
-        if let (Condition::Quarantined, Some(fence_index)) = (self.condition, heartbeat.fence_index) {
-            self.condition = Condition::CatchingUp;
-            self.rejoin.fence_index = fence_index;
-        }
-    }
-
-    pub(crate) fn maintain_identity(&mut self) {
-        let newest = Arc::clone(&self.newest_membership);
-        if let Some(identity) = &self.identity
-            && self.condition.has_valid_id()
-            && newest.history == identity.history
-            && newest.get_version() >= identity.admitted_version
-            && !newest.contains_id(identity.id)
-        {
-            self.distrust(Condition::Damaged, "its id is no longer a member".to_owned());
-        }
-        match self.condition {
-            _ if self.seal.is_sealed() => self.join(&newest),
-            Condition::Trusted => {
-                if self.raft.leader_id != raft::INVALID_ID && self.raft.commit_to_current_term() {
-                    self.rejoin.unconfirmed_until = Duration::ZERO;
+        if node.trust.get_condition() == Condition::Trusted {
+            node.trust.observe_leader(&node.group);
+        } else if node.trust.get_condition().has_valid_id() {
+            let reports = node.collect_reports(Duration::ZERO);
+            if let Some(reason) = node.trust.poll_quarantine(&node.context, &node.group, &reports) {
+                tracing::info!("this node votes again: {reason}");
+                if node.group.get_leader_id() == NO_ID {
+                    node.election.restart_timer(&mut node.context);
                 }
             }
-            Condition::Quarantined | Condition::CatchingUp => self.maintain_quarantine(),
-            Condition::Empty | Condition::Damaged | Condition::Copied => self.join(&newest),
+        }
+        let needs_id = node.seal.is_sealed() || !node.trust.get_condition().has_valid_id();
+        if needs_id && node.applier.get_activity() == Activity::Applying {
+            self.join_epoch(node);
         }
     }
 
-    /// Returns the names in `--peers` that the membership has never had, and that do not answer, if the answering
-    /// nodes are no majority because of them. The disk may then be from before the cluster grew.
-    pub(crate) fn list_blocking_peers(&self, views: &Views) -> Vec<&NodeName> {
-        let newest = &self.newest_membership;
-        let unknown_names = self.config.peers.keys().filter(|name| !newest.has_had_name(name));
-        let names = newest.get_voters().map(|(_, name)| name).chain(unknown_names.clone());
-        let has_majority = 2 * names.clone().filter(|name| views.contains_key(*name)).count() > names.count();
-        unknown_names.filter(|name| !has_majority && !views.contains_key(*name)).collect()
-    }
-
-    /// Returns a peer that answers, and reports a committed position after `last`.
-    pub(crate) fn find_later_commit(&self, last: LogPosition) -> Option<&NodeName> {
-        let mut reports = self.get_recent_views().map(|(name, view)| (name, &view.report));
-        let is_later = |report: &Report| {
-            report.commit > last && !report.is_forked && report.history == self.get_own_history()
-        };
-        reports.find_map(|(name, report)| is_later(report).then_some(name))
-    }
-
-    /// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old, it
-    /// has forgotten entries that it acknowledged. So it never votes for a log behind a reported commit, which cannot
-    /// win without a rollback. Holders may not know of a commit, so at first it goes by the voters' whole logs too.
-    pub(crate) fn may_support_log(&self, last: LogPosition) -> bool {
-        if self.find_later_commit(last).is_some() {
-            return false;
-        }
-        self.run_time >= self.rejoin.unconfirmed_until
-            || (self.get_recent_views().map(|(_, view)| view))
-                .filter(|view| view.report.is_participating() && self.membership.is_voter(view.sender.id))
-                .all(|view| view.report.log_end.1 <= last)
-    }
-
-    fn maintain_quarantine(&mut self) {
-        if self.condition == Condition::CatchingUp && self.get_durable_index() >= self.rejoin.fence_index {
-            return self.end_quarantine("a leader has caught it up");
-        }
-        let views = self.collect_views(Duration::ZERO);
-        let newest = &self.newest_membership;
-        let get_report = |id: RaftId, name: &NodeName| {
-            views.get(name).filter(|view| view.sender.id == id).map(|view| &view.report)
-        };
-        if !newest.has_quorum(|id, name| get_report(id, name).is_some_and(Report::is_participating))
-            || !self.list_blocking_peers(&views).is_empty()
-        {
-            // Taking part would not help, and the peers that could expose an old disk have not answered.
-            self.rejoin.waiting_since = self.run_time;
-        } else if self.run_time >= self.rejoin.waiting_since + self.config.timeouts.quarantine {
-            self.end_quarantine_unconfirmed("no leader confirmed it in time");
-        } else if newest.get_ids().all(|(_, name)| views.contains_key(name))
-            // A founder that was rolled back is the only id in its old configuration.
-            && newest.members.keys().all(|name| views.contains_key(name))
-            // The other names in `--peers` may answer for the cluster that this node is meant for.
-            && (self.run_time >= DISCOVERY_DURATION || self.config.peers.keys().all(|name| views.contains_key(name)))
-            && !views.values().any(|view| view.report.is_leader && self.condition == Condition::CatchingUp)
-            && !newest.has_quorum(|id, name| {
-                id != self.raft.id && get_report(id, name).is_some_and(Report::is_acknowledging)
-            })
-        {
-            self.end_quarantine_unconfirmed("every member has answered, and there is no majority without it");
-        }
-    }
-
-    fn end_quarantine_unconfirmed(&mut self, reason: &str) {
-        // The voter with the newest log may have a whole quarantine before it, or may be unable to win at all.
-        self.rejoin.unconfirmed_until = self.run_time + self.config.timeouts.quarantine * 2;
-        self.end_quarantine(reason);
-    }
-
-    fn end_quarantine(&mut self, reason: &str) {
-        tracing::info!("this node votes again: {reason}");
-        self.condition = Condition::Trusted;
-        if self.raft.leader_id == raft::INVALID_ID {
-            self.restart_election_timer();
-        }
-    }
-
-    fn join(&mut self, newest: &Arc<Membership>) {
-        if self.applier.is_discarding || self.catch_up.is_installing {
-            return;
-        }
-        let replacement =
-            self.catch_up.replacement.take().filter(|previous| previous.history == newest.history);
-        let is_own_epoch = self.get_own_history().is_none_or(|own| own == newest.history);
-        let may_join =
-            self.seal.may_enter(newest) || (is_own_epoch && !self.seal.is_sealed() && !self.rejoin.is_forked);
-        let Some(member) = newest.members.get(&self.config.name).filter(|_| may_join) else { return };
-        if self.explain_cluster_ambiguity().is_some() {
-            return;
-        }
-        if !self.is_log_compatible(newest) {
-            let needed = Replacement { history: newest.history, min_index: newest.position.index };
-            self.catch_up.replacement = self.keep_files().map(|_| replacement.unwrap_or(needed));
-        } else if member.learner_id != Some(self.rejoin.next_id) {
-            if self.now >= self.rejoin.next_join_at
-                && let Some(leader) = self.find_reported_leader()
+    fn join_epoch(&mut self, node: &mut Node) {
+        node.applier.set_need(None);
+        let (newest, own) = (Arc::clone(node.context.peers.get_newest()), node.get_own_history());
+        let is_excluded = node.seal.is_sealed() || node.trust.get_damage().is_forked;
+        let is_intended = own
+            .map_or_else(|| explain_cluster_ambiguity(&node.context).is_none(), |own| own == newest.history);
+        let may_join = node.seal.may_enter(&newest) || (is_intended && !is_excluded);
+        let Some(member) = newest.members.get(&node.context.config.name).filter(|_| may_join) else { return };
+        let (history, join_index) = (newest.history, member.join_index);
+        // A leader addresses a node by its id alone, so no two histories may contain the same one.
+        self.next_id.take_if(|(previous, _)| *previous != history);
+        let (_, id) = *self.next_id.get_or_insert_with(|| (history, node.context.draw_raft_id()));
+        if !is_log_compatible(node, &newest) {
+            let need = CheckpointNeed::Replacement { history, min_index: newest.get_start_index() };
+            let need = keep_files(node).map(|_| need);
+            node.applier.set_need(need);
+        } else if member.learner_id != Some(id) {
+            let context = &mut node.context;
+            if let Some(leader) =
+                context.peers.find_reported_leader().filter(|_| context.now >= self.next_join_at)
             {
-                self.rejoin.next_join_at = self.now + JOIN_RETRY_INTERVAL;
-                let (history, join_index) = (newest.history, member.join_index);
-                let id = self.reserve_next_id(history);
-                self.send(&leader, Body::Join { id, history, join_index });
+                self.next_join_at = context.now + JOIN_RETRY_INTERVAL;
+                context.send(&leader, Body::Join(JoinRequest { id, history, join_index }));
             }
-        } else if self.applier.has_damaged_checkpoint {
-            self.discard_applied_state();
-        } else if self.get_commit_index() >= member.join_index {
+        } else if node.trust.get_damage().has_damaged_checkpoint {
+            let damage = Damage { has_damaged_checkpoint: false, ..node.trust.get_damage().clone() };
+            node.trust.record_damage(Condition::Damaged, damage);
+            node.applier.discard_state(&mut node.context);
+        } else if node.group.get_commit_index() >= join_index {
             // The entry that admits this id is newer than anything in this log.
-            self.mark_forked(member.join_index);
+            node.mark_forked(join_index);
         } else {
             // A new id has made no promises. Its log is like that of any follower that is behind.
-            let hard_state = build_hard_state(self.get_log().get_last().term, 0, self.get_commit_index());
-            self.rebuild_raft_on_log(self.rejoin.next_id, hard_state, Arc::clone(&self.membership));
-            self.adopt_next_id(newest);
+            let (term, commit_index) = (node.group.get_log().get_last().term, node.group.get_commit_index());
+            let membership = Arc::clone(node.group.get_membership());
+            node.group.restart(GroupState { id, term, vote: NO_ID, commit_index }, membership);
+            self.next_id = None;
+            adopt_id(node, &newest);
         }
     }
 
-    /// Returns whether the committed part of the log is a prefix of the history of `membership`, and
-    /// the rest is either part of that history or of no consequence to it.
-    fn is_log_compatible(&self, membership: &Membership) -> bool {
-        let (history, last) = (self.get_log_end_membership().history, self.get_log().get_last());
-        // A log can end in an ancestor of its own history, with entries that only a recovery committed.
-        // So a shared ancestor proves nothing. Entries of one term, which had one leader, do.
-        let is_prefix = |fork: &Fork| {
-            fork.history == history && fork.last.term == last.term && last.index <= fork.last.index
-        };
-        // A readmitted node's log is never continued, because its kept files are links to it.
-        last.index == 0
-            || (!self.rejoin.is_forked
-                && (self.get_own_history() == Some(membership.history)
-                    || (membership.is_forming() && membership.forks.iter().any(is_prefix))))
-    }
-
-    pub(crate) fn discard_applied_state(&mut self) {
-        self.applier = ApplierProgress { is_discarding: true, ..ApplierProgress::default() };
-        self.catch_up = CatchUp::default();
-        self.outputs.push_back(Output::DiscardAppliedState);
-    }
-
-    /// Returns the id under which to join or found `history`. A leader addresses a node by its id alone, so no two
-    /// histories may contain the same one.
-    pub(crate) fn reserve_next_id(&mut self, history: History) -> RaftId {
-        if self.rejoin.next_id_history.replace(history).is_some_and(|previous| previous != history) {
-            self.rejoin.next_id = draw_raft_id(&mut self.rng);
+    /// Returns the result of a `member readmit` of this node, or `None` while the requester has to ask again.
+    pub fn poll_readmission(&mut self, node: &mut Node, request_id: u64) -> Option<ReadmitResult> {
+        self.readmission.take_if(|(last_id, ..)| *last_id != request_id);
+        let (_, started_at, result) = self.readmission.get_or_insert((request_id, node.context.now, None));
+        if result.is_none() {
+            *result = advance_readmission(node, *started_at).transpose();
         }
-        self.rejoin.next_id
+        result.clone().filter(|result| result.is_err() || !node.seal.is_sealed() || node.is_seal_durable())
     }
+}
 
-    /// Stores `next_id`, which `membership` contains and `raft` already uses, as this node's id.
-    pub(crate) fn adopt_next_id(&mut self, membership: &Membership) {
-        let id = std::mem::replace(&mut self.rejoin.next_id, draw_raft_id(&mut self.rng));
-        tracing::info!(id, epoch = membership.history.epoch, "joining under a new id");
-        self.identity = Some(Identity {
-            id,
-            history: membership.history,
-            admitted_version: membership.get_version(),
-            retired_epochs: membership.retired_epochs.clone(),
-        });
-        self.condition = Condition::Trusted;
-        (self.rejoin.has_read_error, self.rejoin.is_restore_interrupted) = (false, false);
-        self.leader_commit_index = 0;
-        self.majority_proof_at = None;
-        (self.catch_up.needed_index, self.catch_up.replacement, self.rejoin.is_forked) = (None, None, false);
-        self.kept_files = Default::default();
-        self.maintain_seal();
-        self.write_identity();
+/// Stores the id that the group has just started under, and that `membership` contains, as this node's id.
+pub(crate) fn adopt_id(node: &mut Node, membership: &Membership) {
+    let (id, history) = (node.group.get_state().id, membership.history);
+    tracing::info!(id, epoch = %Epoch(history.epoch), "joining under a new id");
+    let (admitted_version, retired_epochs) = (membership.get_version(), membership.retired_epochs.clone());
+    let identity = Identity { id, history, admitted_version, retired_epochs };
+    node.trust = Trust::new(Condition::Trusted, Some(identity), node.trust.get_boot_last_index());
+    node.stop_participating();
+    sealing::maintain_seal(node);
+    node.seal.set_kept_files(KeptFiles::Absent);
+    node.writes.mark_identity_changed(&mut node.context);
+    node.flush_write();
+}
+
+/// Returns whether the committed part of the log is a prefix of the history of `membership`, and
+/// the rest is either part of that history or of no consequence to it.
+fn is_log_compatible(node: &Node, membership: &Membership) -> bool {
+    let (history, last) = (node.group.get_log_end_membership().history, node.group.get_log().get_last());
+    // A log can end in an ancestor of its own history, with entries that only a recovery committed.
+    // So a shared ancestor proves nothing. Entries of one term, which had one leader, do.
+    let is_prefix =
+        |fork: &Fork| fork.history == history && fork.last.term == last.term && last.index <= fork.last.index;
+    // A readmitted node's log is never continued, because its kept files are links to it.
+    let is_continued = node.get_own_history() == Some(membership.history)
+        || (membership.is_forming() && membership.forks.iter().any(is_prefix));
+    last.index == 0 || (is_continued && !node.trust.get_damage().is_forked)
+}
+
+/// Returns the prefix of this sealed node's kept files, and asks for them if they are not yet kept.
+fn keep_files(node: &mut Node) -> Option<String> {
+    let has_failed = match node.seal.get_kept_files() {
+        KeptFiles::Kept(prefix) => return Some(prefix.clone()),
+        KeptFiles::Absent => false,
+        KeptFiles::Failed(at) if node.context.now >= *at + KEEP_RETRY_INTERVAL => true,
+        KeptFiles::Failed(_) | KeptFiles::Requested { .. } => return None,
+    };
+    if node.is_seal_durable() {
+        let label =
+            format!("{}-{}", Epoch(node.get_own_history()?.epoch), node.group.get_log().get_last_index());
+        node.seal.set_kept_files(KeptFiles::Requested { has_failed });
+        node.context.outputs.push_back(Output::KeepFiles { label });
     }
+    None
+}
+
+fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<ReadmitReport>, AdminError> {
+    let (name, &Damage { is_forked, has_read_error, .. }) =
+        (node.context.config.name.clone(), node.trust.get_damage());
+    if !node.seal.is_sealed() && !is_forked && !sealing::is_forming_beside_leader(node) {
+        return Err(AdminError::NotSealed(name));
+    }
+    let Some(target) = sealing::find_serving_membership(node).cloned() else { return Ok(None) };
+    let has_failed = matches!(node.seal.get_kept_files(), KeptFiles::Failed(at) if *at >= started_at);
+    if !target.members.contains_key(&name) {
+        return Err(AdminError::UnknownMember(name));
+    } else if has_read_error {
+        return Err(AdminError::ReadError(name.to_string()));
+    } else if has_failed || node.writes.is_disk_full() {
+        return Err(AdminError::DiskFull(name));
+    }
+    sealing::update_seal(node, |_| {});
+    let mut report = ReadmitReport { kept_prefix: None, missing_record_count: Some(0) };
+    if node.get_own_history().is_some_and(|own| own != target.history) || is_forked {
+        let kept_prefix @ Some(_) = keep_files(node) else { return Ok(None) };
+        let (log, logged) = (node.group.get_log(), node.group.get_log_end_membership());
+        let count = log.count_records_outside(logged, &target, node.context.config.read_seq_range);
+        let missing_record_count = count.filter(|_| !is_forked && !node.writes.is_wal_abandoned());
+        report = ReadmitReport { kept_prefix, missing_record_count };
+    }
+    sealing::set_successor(node, target.history.epoch);
+    node.learn_membership(&target);
+    Ok(Some(report))
 }

@@ -26,10 +26,29 @@ pub(crate) struct Seal {
 }
 
 impl Seal {
+    pub fn record_if_formed(&mut self, membership: &Membership) {
+        if membership.is_formed() {
+            self.formed_histories.insert(membership.history);
+            self.known_epochs.extend(membership.list_epochs());
+        }
+    }
+
     /// Returns whether every epoch that is known to have formed is that of `membership`, or is retired by it.
     pub fn is_covered_by(&self, membership: &Membership) -> bool {
         self.formed_histories.iter().all(|history| membership.contains_epoch(history.epoch))
     }
+}
+
+/// The progress of `Output::KeepFiles`.
+#[derive(Default)]
+pub(crate) enum KeptFiles {
+    #[default]
+    Absent,
+    Requested {
+        has_failed: bool,
+    },
+    Failed(Duration),
+    Kept(String),
 }
 
 /// A node's seal, with the time of its last change.
@@ -37,6 +56,7 @@ impl Seal {
 pub(crate) struct SealState {
     seal: Option<Seal>,
     changed_at: Duration,
+    kept_files: KeptFiles,
 }
 
 impl SealState {
@@ -65,8 +85,19 @@ impl SealState {
         self.changed_at < observed_at && now < observed_at.saturating_add(MAX_COMMAND_AGE)
     }
 
+    pub fn get_kept_files(&self) -> &KeptFiles {
+        &self.kept_files
+    }
+
+    pub fn set_kept_files(&mut self, kept_files: KeptFiles) {
+        self.kept_files = kept_files;
+    }
+
     /// Replaces the seal, and returns whether it changed.
     pub fn replace_seal(&mut self, now: Duration, seal: Option<Seal>) -> bool {
+        if seal.is_none() {
+            self.kept_files = KeptFiles::Absent;
+        }
         let is_changed = seal != self.seal;
         if is_changed {
             (self.seal, self.changed_at) = (seal, now);

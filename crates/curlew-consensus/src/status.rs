@@ -4,228 +4,176 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::Role;
-use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Epoch, LogIndex, NodeName, Term};
-use raft::StateRole;
+use curlew_types::{Epoch, LogIndex, Term};
 
 use crate::api::Status;
-use crate::consensus::Consensus;
-use crate::epochs::KeptFiles;
+use crate::applier::CheckpointNeed;
+use crate::cluster_match::{explain_cluster_ambiguity, explain_unconfirmed_cluster, is_cluster_gone};
 use crate::message::Condition;
-use crate::recovery::Survey;
-use crate::seal::Seal;
+use crate::node::Node;
+use crate::peers::join_names;
+use crate::recovery::ProbeRound;
+use crate::seal::{KeptFiles, Seal};
+use crate::sealing::{find_serving_membership, is_forming_beside_leader};
+use crate::trust::list_blocking_peers;
+use crate::voting::find_later_commit;
 
-impl Consensus {
-    /// Returns the state as of the latest input. It does not allocate while the node is ready.
-    pub fn get_status(&self) -> Status {
-        let may_serve = self.explain_unconfirmed_cluster().is_none();
-        let is_ambiguous = self.explain_cluster_ambiguity().is_some();
-        let membership = if is_ambiguous { Arc::default() } else { Arc::clone(&self.newest_membership) };
-        Status {
-            cluster_id: if may_serve {
-                membership.find_cluster_id(&self.config.name)
-            } else {
-                Some(self.boot_id)
-            },
-            role: self.get_role(),
-            leader: self.get_leader_name(),
-            term: Term(self.raft.term),
-            membership,
-            commit_index: LogIndex(self.get_commit_index()),
-            leader_commit_index: LogIndex(self.leader_commit_index.max(self.get_commit_index())),
-            durable_index: LogIndex(self.get_durable_index()),
-            has_majority: may_serve && self.has_majority(),
-            is_settled_voter: self.is_settled_voter(),
-            is_removed: self.is_removed(),
-            not_ready_reason: self.explain_not_ready(),
-            writable: self.get_writable().filter(|_| may_serve),
+const RECOVER_COMMAND: &str = "curlew recover --accept-data-loss";
+
+pub(crate) fn build_status(node: &Node) -> Status {
+    let Node { context, group, leadership, .. } = node;
+    let has_data = node.get_own_history().is_some();
+    let may_serve = !has_data || explain_unconfirmed_cluster(context).is_none();
+    let is_ambiguous = !has_data && explain_cluster_ambiguity(context).is_some();
+    let membership = if is_ambiguous { Arc::default() } else { Arc::clone(context.peers.get_newest()) };
+    let cluster_id = membership.find_cluster_id(&context.config.name);
+    Status {
+        cluster_id: if may_serve { cluster_id } else { Some(context.sender.boot_id) },
+        role: get_role(node),
+        leader: node.get_leader_name(),
+        term: Term(group.get_term()),
+        membership,
+        commit_index: LogIndex(group.get_commit_index()),
+        leader_commit_index: LogIndex(node.freshness.get_leader_commit_index().max(group.get_commit_index())),
+        durable_index: LogIndex(group.get_durable_index()),
+        has_majority: may_serve && node.has_majority(),
+        is_settled_voter: node.is_settled_voter(),
+        is_removed: is_removed(node),
+        not_ready_reason: explain_not_ready(node),
+        writable: leadership.as_ref().filter(|_| may_serve).and_then(|leader| leader.get_writable(group)),
+    }
+}
+
+fn get_role(node: &Node) -> Role {
+    match node.trust.get_condition() {
+        _ if is_removed(node) => Role::Uninitialized,
+        _ if find_blocking_seal(node).is_some() => Role::Sealed,
+        Condition::Empty if !is_listed(node) || is_cluster_gone(&node.context) => Role::Uninitialized,
+        _ if !node.may_vote() => Role::Recovering,
+        _ if node.group.is_leader() => Role::Leader,
+        _ if !node.group.is_follower() => Role::Candidate,
+        _ if node.group.get_membership().has_vote(node.context.sender.id) => Role::Follower,
+        _ => Role::Learner,
+    }
+}
+
+fn is_listed(Node { context, .. }: &Node) -> bool {
+    context.peers.get_newest().members.contains_key(&context.config.name)
+}
+
+fn is_removed(Node { context, trust, .. }: &Node) -> bool {
+    let removed_names = &context.peers.get_newest().removed_names;
+    !trust.get_condition().has_valid_id() && removed_names.contains(&context.config.name)
+}
+
+/// Returns the seal, unless this node is already entering its successor.
+fn find_blocking_seal(node: &Node) -> Option<&Seal> {
+    let (seal, newest) = (node.seal.get_seal()?, node.context.peers.get_newest());
+    let is_abandoned = find_serving_membership(node).is_some_and(|serving| serving.history != newest.history);
+    (is_abandoned || !node.seal.may_enter(newest) || !is_listed(node)).then_some(seal)
+}
+
+pub(crate) fn explain_not_ready(node: &Node) -> Option<String> {
+    let (context, damage) = (&node.context, node.trust.get_damage());
+    let (name, newest) = (&context.config.name, context.peers.get_newest());
+    let explain_cluster = node
+        .get_own_history()
+        .map_or_else(|| explain_cluster_ambiguity(context), |_| explain_unconfirmed_cluster(context));
+    let add_majority = |reason: &str| format!("{reason}; {}", explain_missing_majority(node));
+    Some(match node.trust.get_condition() {
+        _ if is_removed(node) => "this node was removed from the cluster".to_owned(),
+        _ if let Some(reason) = explain_cluster => reason,
+        _ if let Some(seal) = find_blocking_seal(node) => explain_seal(node, seal),
+        _ if damage.is_forked && !node.seal.is_sealed() => format!(
+            "its log contradicts the cluster's, because a disk was rolled back; it may hold acknowledged writes \
+             that the cluster lacks; `curlew member readmit {name}` keeps its files, and lets it rejoin"
+        ),
+        _ if !node.seal.is_sealed() && is_forming_beside_leader(node) => format!(
+            "its forced recovery has not finished, and the previous epoch has a leader; to give the recovery up, \
+             run `curlew member readmit {name}`"
+        ),
+        _ if node.writes.is_disk_full() => "the disk is full".to_owned(),
+        _ if let KeptFiles::Failed(_) | KeptFiles::Requested { has_failed: true } = node.seal.get_kept_files() => {
+            "it could not keep its data after a forced recovery, and tries again; without hard links its disk \
+             needs space for a copy of that data, so free some, or save the data directory elsewhere and empty it"
+                .to_owned()
         }
-    }
-
-    fn get_role(&self) -> Role {
-        match (self.condition, self.raft.state) {
-            _ if self.is_removed() => Role::Uninitialized,
-            _ if self.find_blocking_seal().is_some() => Role::Sealed,
-            _ if self.seal.is_sealed() => Role::Recovering,
-            (Condition::Empty, _) if !self.is_listed() || self.is_cluster_gone() => Role::Uninitialized,
-            (Condition::Trusted, StateRole::Leader) => Role::Leader,
-            (Condition::Trusted, StateRole::Follower) if self.raft.promotable() => Role::Follower,
-            (Condition::Trusted, StateRole::Follower) => Role::Learner,
-            (Condition::Trusted, _) => Role::Candidate,
-            _ => Role::Recovering,
+        _ if let Some(CheckpointNeed::Replacement { .. }) = node.applier.get_need() => {
+            add_majority("fetching a checkpoint in place of its data, after a forced recovery")
         }
-    }
-
-    pub(crate) fn get_leader_name(&self) -> Option<NodeName> {
-        match self.raft.leader_id {
-            raft::INVALID_ID => None,
-            id if id == self.raft.id => Some(self.config.name.clone()),
-            id => self.peers.find_boot(id).map(|(name, _)| name),
+        _ if node.seal.is_sealed() => add_majority("joining a new epoch"),
+        Condition::Empty if newest.is_empty() => {
+            match node.list_silent_names(&node.collect_reports(Duration::ZERO)).join(", ").as_str() {
+                "" => "waiting for `curlew init`".to_owned(),
+                names => format!("waiting for `curlew init`, and for an answer from {names}"),
+            }
         }
-    }
-
-    pub(crate) fn get_durable_index(&self) -> u64 {
-        self.get_commit_index().min(self.raft.raft_log.persisted)
-    }
-
-    pub(crate) fn has_majority(&self) -> bool {
-        let is_own_majority =
-            self.leadership.is_some() && self.is_sole_voter() && !self.membership.is_forming();
-        is_own_majority
-            || self
-                .majority_proof_at
-                .is_some_and(|at| self.now < at + Duration::from_millis(MAJORITY_TIMEOUT_MS))
-    }
-
-    pub(crate) fn is_settled_voter(&self) -> bool {
-        let membership = &self.membership;
-        // A voter that stays in the configuration is not unsettled by another member's replacement.
-        let is_promoting = membership.is_joint() && !membership.outgoing_voters.contains_key(&self.raft.id);
-        self.condition == Condition::Trusted
-            && !self.seal.is_sealed()
-            && membership.is_voter(self.raft.id)
-            && !is_promoting
-            && self.writes.is_completed(self.writes.promotion_write)
-            && !membership.is_forming()
-    }
-
-    fn is_listed(&self) -> bool {
-        self.newest_membership.members.contains_key(&self.config.name)
-    }
-
-    fn is_removed(&self) -> bool {
-        !self.condition.has_valid_id() && self.newest_membership.removed_names.contains(&self.config.name)
-    }
-
-    pub(crate) fn explain_not_ready(&self) -> Option<String> {
-        let newest = &self.newest_membership;
-        let reason = match self.condition {
-            _ if self.is_removed() => "this node was removed from the cluster".to_owned(),
-            _ if let Some(reason) = self.explain_unconfirmed_cluster() => reason,
-            _ if let Some(seal) = self.find_blocking_seal() => self.explain_seal(seal),
-            _ if self.rejoin.is_forked && !self.seal.is_sealed() => format!(
-                "its log contradicts the cluster's, because a disk was rolled back; it may hold acknowledged writes \
-                 that the cluster lacks; `curlew member readmit {}` keeps its files, and lets it rejoin",
-                self.config.name
-            ),
-            _ if !self.seal.is_sealed() && self.is_forming_beside_leader() => format!(
-                "its forced recovery has not finished, and the previous epoch has a leader; to give the recovery up, \
-                 run `curlew member readmit {}`",
-                self.config.name
-            ),
-            _ if self.writes.is_disk_full => "the disk is full".to_owned(),
-            _ if let Some(reason) = self.explain_cluster_ambiguity() => reason,
-            Condition::Empty if newest.is_empty() => {
-                match self.list_silent_names(&self.collect_views(Duration::ZERO)).join(", ").as_str() {
-                    "" => "waiting for `curlew init`".to_owned(),
-                    names => format!("waiting for `curlew init`, and for an answer from {names}"),
-                }
-            }
-            Condition::Empty if !self.is_listed() => "waiting for `curlew member add`".to_owned(),
-            Condition::Empty => format!("joining with an empty disk; {}", self.explain_missing_majority()),
-            _ if matches!(self.kept_files, KeptFiles::Failed { .. } | KeptFiles::Requested { has_failed: true }) => {
-                "it could not keep its data after a forced recovery, and tries again; without hard links its disk \
-                 needs space for a copy of that data, so free some, or save the data directory elsewhere and empty it"
-                    .to_owned()
-            }
-            _ if self.catch_up.replacement.is_some() => format!(
-                "fetching a checkpoint in place of its data, after a forced recovery; {}",
-                self.explain_missing_majority()
-            ),
-            _ if self.seal.is_sealed() => format!("joining a new epoch; {}", self.explain_missing_majority()),
-            Condition::Damaged | Condition::Copied => {
-                format!(
-                    "rejoining because {}; {}",
-                    self.rejoin.distrust_reason,
-                    self.explain_missing_majority()
-                )
-            }
-            _ if self.catch_up.needed_index.is_some() => "fetching a checkpoint from a peer".to_owned(),
-            Condition::Quarantined => {
-                format!("checking the disk after a restart; {}", self.explain_missing_majority())
-            }
-            Condition::CatchingUp => "catching up with the leader after a restart".to_owned(),
-            Condition::Trusted if newest.is_forming() => {
-                let awaited = newest.members.iter().filter(|(_, member)| member.is_awaited);
-                let names: Vec<_> = awaited.map(|(name, _)| &**name).collect();
-                let advice = if newest.forks.is_empty() { "" } else { "; if one of them is lost, repeat `curlew recover`" };
-                format!("a new epoch is starting, and waits for {} to catch up{advice}", names.join(", "))
-            }
-            Condition::Trusted if !self.has_majority() => self.explain_missing_majority(),
-            Condition::Trusted if !self.is_settled_voter() => {
-                "catching up before it becomes a voter".to_owned()
-            }
-            Condition::Trusted => return None,
-        };
-        Some(reason)
-    }
-
-    /// Returns the seal, unless this node is already entering its successor.
-    fn find_blocking_seal(&self) -> Option<&Seal> {
-        self.seal.get_seal().filter(|_| {
-            let newest = &self.newest_membership;
-            !(self.seal.may_enter(newest) && self.is_listed())
-                || self.find_serving_membership().is_some_and(|serving| serving.history != newest.history)
-        })
-    }
-
-    fn explain_seal(&self, seal: &Seal) -> String {
-        let (name, own) = (&self.config.name, self.get_own_history());
-        let cause =
-            match seal.formed_histories.iter().rfind(|history| own.is_some_and(|own| own != **history)) {
-                Some(history) => {
-                    format!("a forced recovery started epoch {} without it", Epoch(history.epoch))
-                }
-                None => "a forced recovery has begun".to_owned(),
-            };
-        let advice = match self.find_serving_membership() {
-            Some(_) => format!("`curlew member readmit {name}` keeps its files, and lets it rejoin"),
-            None => format!(
-                "run `curlew member readmit {name}` once it reaches a leader; if no epoch has one, \
-                 run `curlew recover --accept-data-loss`"
-            ),
-        };
-        format!("sealed, because {cause}; {advice}")
-    }
-
-    fn explain_missing_majority(&self) -> String {
-        let views = self.collect_views(Duration::ZERO);
-        let blocking_names = Vec::from_iter(self.list_blocking_peers(&views).into_iter().map(|name| &**name));
-        if !blocking_names.is_empty() {
-            return format!(
-                "no answer from {}, which --peers lists and this node's membership lacks, so its disk may be old; \
-                 start them, or take them out of --peers if they were never members",
-                blocking_names.join(", ")
-            );
+        Condition::Empty if !is_listed(node) => "waiting for `curlew member add`".to_owned(),
+        Condition::Empty => add_majority("joining with an empty disk"),
+        Condition::Damaged | Condition::Copied => add_majority(&format!("rejoining because {}", damage.reason)),
+        _ if let Some(CheckpointNeed::CatchUp { min_index: 1.., .. }) = node.applier.get_need() => {
+            "fetching a checkpoint from a peer".to_owned()
         }
-        let silent_names = self.list_silent_names(&views);
-        let foreign_names = self.list_foreign_names().join(", ");
-        let survey = Survey::new(&views, &self.newest_membership, self.list_incompatible_names());
-        match survey.choose_founder(None) {
-            _ if survey.has_working_epoch() => match self.find_later_commit(self.get_log().get_last()) {
-                Some(holder) => {
-                    format!("waiting for a leader that has the entries which {holder} reports as committed")
-                }
-                None => "waiting for a leader".to_owned(),
-            },
-            _ if let Err(error) = survey.check_readability() => error.to_string(),
-            _ if !foreign_names.is_empty() => format!(
-                "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
-                 give each node its own data directory, or empty those of the cluster that is not needed"
-            ),
-            _ if !silent_names.is_empty() => format!(
-                "no intact majority is reachable, with no answer from {}; \
-                 if they are lost for good, run `curlew recover --accept-data-loss --lost {}`",
-                silent_names.join(", "),
-                silent_names.join(",")
-            ),
-            Ok(_) if survey.has_complete_logs(&self.newest_membership) => {
-                "a majority runs on copied files, which may be old; if \
-                 they are the latest files of every member, run `curlew recover --accept-data-loss`"
-                    .to_owned()
-            }
-            Ok(_) => "a majority has lost data; run `curlew recover --accept-data-loss`".to_owned(),
-            Err(error) => error.to_string(),
+        Condition::Quarantined => add_majority("checking the disk after a restart"),
+        Condition::CatchingUp => "catching up with the leader after a restart".to_owned(),
+        Condition::Trusted if newest.is_forming() => {
+            let names = join_names(newest.members.keys().filter(|name| newest.awaits(name)));
+            let advice = newest.forks.last().map_or("", |_| "; if one is lost, repeat `curlew recover`");
+            format!("a new epoch is starting, and waits for {names} to catch up{advice}")
         }
+        Condition::Trusted if !node.has_majority() => explain_missing_majority(node),
+        Condition::Trusted if !node.is_settled_voter() => "catching up before it becomes a voter".to_owned(),
+        Condition::Trusted => return None,
+    })
+}
+
+fn explain_seal(node: &Node, seal: &Seal) -> String {
+    let (name, own) = (&node.context.config.name, node.get_own_history());
+    let cause = match seal.formed_histories.iter().rfind(|history| own.is_some_and(|own| own != **history)) {
+        Some(history) => format!("a forced recovery started epoch {} without it", Epoch(history.epoch)),
+        None => "a forced recovery has begun".to_owned(),
+    };
+    let reason = format!(
+        "sealed, because {cause}; `curlew member readmit {name}` keeps its files, and lets it rejoin"
+    );
+    match find_serving_membership(node) {
+        Some(_) => reason,
+        None => format!("{reason} once it reaches a leader; if no epoch has one, run `{RECOVER_COMMAND}`"),
+    }
+}
+
+fn explain_missing_majority(node: &Node) -> String {
+    let (peers, reports) = (&node.context.peers, node.collect_reports(Duration::ZERO));
+    let blocking_names = join_names(list_blocking_peers(&node.context, &reports));
+    let foreign = peers.get_recent_reports().filter(|(_, report)| peers.is_foreign(report));
+    let members = &peers.get_newest().members;
+    let foreign_names = join_names(foreign.map(|(name, _)| name).filter(|name| members.contains_key(*name)));
+    let (silent_names, round) = (node.list_silent_names(&reports), ProbeRound::new(&reports, peers));
+    match round.choose_bootstrap_node(None) {
+        _ if !blocking_names.is_empty() => format!(
+            "no answer from {blocking_names}, which --peers lists and this node's membership lacks, so its disk may \
+             be old; start them, or take them out of --peers if they were never members"
+        ),
+        _ if round.has_working_epoch() => match find_later_commit(node, node.group.get_log().get_last()) {
+            Some(peer) => format!("waiting for a leader with the entries that {peer} reports as committed"),
+            None => "waiting for a leader".to_owned(),
+        },
+        _ if let Err(error) = round.check_readability() => error.to_string(),
+        _ if !foreign_names.is_empty() => format!(
+            "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
+             give each node its own data directory, or empty those of the cluster that is not needed"
+        ),
+        _ if !silent_names.is_empty() => format!(
+            "no intact majority is reachable, with no answer from {}; \
+             if they are lost for good, run `{RECOVER_COMMAND} --lost {}`",
+            silent_names.join(", "),
+            silent_names.join(",")
+        ),
+        Ok(_) if round.has_complete_logs(peers.get_newest().history) => format!(
+            "a majority runs on copied files, which may be old; if they are the latest files of every member, \
+             run `{RECOVER_COMMAND}`"
+        ),
+        Ok(_) => format!("a majority has lost data; run `{RECOVER_COMMAND}`"),
+        Err(error) => error.to_string(),
     }
 }

@@ -8,13 +8,17 @@ use curlew_storage::{LogEntry, WalBatch};
 use curlew_types::{LogIndex, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Output, StartError, WriteId};
-use crate::consensus::Consensus;
-use crate::membership::{LogPosition, RaftId};
-use crate::message::{Condition, GroupMessage};
+use crate::api::{Output, WriteId};
+use crate::context::Context;
+use crate::error::StartError;
+use crate::group::{Changes, RaftGroup};
+use crate::log::{DATA_KIND, MEMBERSHIP_KIND};
+use crate::membership::{LogPosition, NO_ID, RaftId};
+use crate::message::GroupMessage;
 use crate::peers::SyncRecord;
-use crate::rejoin::Identity;
 use crate::seal::Seal;
+use crate::stalls::Stall;
+use crate::trust::Identity;
 
 /// Versions 1 to 3 lack the retired epochs and the seal. Version 2 implies `is_forked`, and version 3 appends it.
 const STATE_VERSION: u8 = 4;
@@ -22,8 +26,6 @@ const STATE_VERSION: u8 = 4;
 const STATE_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// How long entries that the leader does not wait for are collected into one write.
 const MAX_WRITE_DEFERRAL: Duration = Duration::from_millis(8);
-pub(crate) const DATA_KIND: u8 = 0;
-pub(crate) const MEMBERSHIP_KIND: u8 = 1;
 
 /// The WAL's state bytes, after one byte of `STATE_VERSION`. The skipped fields follow the others.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,7 +69,7 @@ impl StoredState {
             Some((&version, _)) => return Err(StartError::UnknownStateVersion(version)),
             None => return Ok(None),
         };
-        Ok(state.ok().filter(|state| state.identity.id != raft::INVALID_ID))
+        Ok(state.ok().filter(|state| state.identity.id != NO_ID))
     }
 }
 
@@ -76,7 +78,7 @@ pub(crate) struct Writes {
     /// The WAL does not hold the log in memory. Nothing is written until a new id replaces it.
     is_wal_abandoned: bool,
     /// The next write has to carry the state, even if the term and vote are unchanged.
-    pub is_state_changed: bool,
+    is_state_changed: bool,
     /// The next write restarts the WAL after the log's base.
     needs_reset: bool,
     first_unwritten_index: Option<u64>,
@@ -85,9 +87,9 @@ pub(crate) struct Writes {
     vote_write: WriteId,
     identity_write: WriteId,
     /// The write that records the end of the joint configuration that made this node a voter.
-    pub promotion_write: WriteId,
+    promotion_write: WriteId,
     /// The WAL's files are copies, which become this node's own once `identity_write` completes.
-    pub are_files_copied: bool,
+    are_files_copied: bool,
     next_state_refresh_at: Duration,
     /// Until then, unwritten entries wait for later ones. No timer but the tick ends that.
     deferred_until: Option<Duration>,
@@ -97,12 +99,9 @@ pub(crate) struct Writes {
     pending: VecDeque<PendingWrite>,
     held_messages: VecDeque<HeldMessage>,
 
-    pub boot_sync_count: u64,
-    pub sync_count: u64,
-    pub last_latency: Duration,
     /// How long the oldest of the writes that completed last had been pending.
-    last_group_latency: Duration,
-    pub is_disk_full: bool,
+    last_group_latency: Option<Duration>,
+    is_disk_full: bool,
 }
 
 struct PendingWrite {
@@ -119,11 +118,14 @@ struct HeldMessage {
     message: GroupMessage,
 }
 
+fn get_vote(group: &RaftGroup) -> (u64, RaftId) {
+    (group.get_term(), group.get_state().vote)
+}
+
 impl Writes {
-    /// Starts from a WAL that holds the log in memory, with this term, vote and sync count.
-    pub fn resume(&mut self, term: u64, vote: RaftId, sync_count: u64) {
-        self.written_vote = (term, vote);
-        (self.boot_sync_count, self.sync_count) = (sync_count, sync_count);
+    /// Starts from a WAL that holds the log, term and vote of `group`.
+    pub fn new(group: &RaftGroup, are_files_copied: bool) -> Self {
+        Self { written_vote: get_vote(group), are_files_copied, ..Self::default() }
     }
 
     /// Lets the unwritten entries wait, if the first of them arrived at `deferred_at`. `None` ends their wait.
@@ -133,12 +135,14 @@ impl Writes {
         }
     }
 
-    pub fn get_next_id(&self) -> WriteId {
+    /// Makes the next write carry the state, and returns that write.
+    pub fn mark_state_changed(&mut self) -> WriteId {
+        self.is_state_changed = true;
         WriteId(self.issued.0 + 1)
     }
 
-    pub fn is_completed(&self, id: WriteId) -> bool {
-        id <= self.completed
+    pub fn get_completed(&self) -> WriteId {
+        self.completed
     }
 
     pub fn is_wal_abandoned(&self) -> bool {
@@ -165,158 +169,146 @@ impl Writes {
         }
     }
 
-    /// Makes it durable that a configuration has committed. If every node forgot that in a power
-    /// loss, the next election would need a majority of the previous voters, whose disks may be gone.
-    pub fn record_membership_commit(&mut self, is_promoted: bool) {
-        self.is_state_changed = true;
-        if is_promoted {
-            self.promotion_write = self.get_next_id();
+    pub fn record_changes(&mut self, changes: &Changes) {
+        if let Some(index) = changes.first_index {
+            self.mark_unwritten(index);
         }
+        // If every node forgot that a configuration has committed, the next election would need a majority of the
+        // previous voters, whose disks may be gone.
+        self.is_state_changed |= changes.has_committed_membership;
+        if changes.is_promoted {
+            self.promotion_write = self.mark_state_changed();
+        }
+    }
+
+    pub fn record_disk_full(&mut self) {
+        self.is_disk_full = true;
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
+    pub fn get_pending_age(&self, run_time: Duration) -> Duration {
+        self.pending.front().map_or(Duration::ZERO, |write| run_time - write.issued_at)
+    }
+
+    /// Returns the duration of the last write, or the age of a pending one if that is longer. Before its first
+    /// write a node must not pass for fast.
+    pub fn get_latency(&self, run_time: Duration) -> Duration {
+        self.last_group_latency.unwrap_or(Duration::MAX).max(self.get_pending_age(run_time))
+    }
+
+    pub fn is_identity_durable(&self) -> bool {
+        self.identity_write <= self.completed
+    }
+
+    pub fn is_promotion_durable(&self) -> bool {
+        self.promotion_write <= self.completed
+    }
+
+    pub fn is_vote_durable(&self, group: &RaftGroup) -> bool {
+        self.written_vote == get_vote(group) && self.vote_write <= self.completed
+    }
+
+    fn has_unwritten_state(&self, group: &RaftGroup) -> bool {
+        self.is_state_changed || self.needs_reset || self.written_vote != get_vote(group)
+    }
+
+    /// Returns the write after which the present log, term and vote are durable.
+    fn get_covering_write(&self, group: &RaftGroup) -> WriteId {
+        let has_changes = self.has_unwritten_state(group) || self.first_unwritten_index.is_some();
+        WriteId(self.issued.0 + u64::from(has_changes))
+    }
+
+    pub fn is_everything_durable(&self, group: &RaftGroup) -> bool {
+        self.get_covering_write(group) <= self.completed
+    }
+
+    /// Sends a message once the present log, term and vote are durable.
+    pub fn send_when_durable(
+        &mut self,
+        context: &mut Context,
+        group: &RaftGroup,
+        to_id: RaftId,
+        term: u64,
+        message: GroupMessage,
+    ) {
+        let write = self.get_covering_write(group);
+        if write <= self.completed {
+            return context.send_to_id(to_id, term, message);
+        }
+        let held = HeldMessage { write, to_id, term, message };
+        self.held_messages.pop_back_if(|previous| previous.write == write && held.supersedes(previous));
+        self.held_messages.push_back(held);
     }
 
     pub fn drop_messages_before(&mut self, term: u64) {
         self.held_messages.retain(|held| held.term >= term);
     }
-}
 
-impl Consensus {
-    /// Notes that every write up to `id` is durable, and that the WAL then counted `sync_count` syncs.
-    pub fn handle_write_completed(&mut self, now: Duration, id: WriteId, sync_count: u64) {
-        self.advance_time(now);
-        self.writes.last_group_latency = self.get_pending_write_age();
-        let writes = &mut self.writes;
-        assert!(id <= writes.issued, "write {} was never issued", id.0);
-        let mut persisted_index = 0;
-        while let Some(write) = writes.pending.pop_front_if(|write| write.id <= id) {
-            persisted_index = write.last_index;
-            writes.last_latency = self.run_time - write.issued_at;
-            self.stalls.write_latency.record(self.now, writes.last_latency);
+    /// Sends the messages whose writes have completed. Returns whether one of them is part of an election.
+    pub fn release_messages(&mut self, context: &mut Context) -> bool {
+        let mut has_vote = false;
+        while let Some(held) = self.held_messages.pop_front_if(|held| held.write <= self.completed) {
+            let next = self.held_messages.front();
+            if !next.is_some_and(|next| next.write <= self.completed && next.supersedes(&held)) {
+                has_vote |= !matches!(held.message, GroupMessage::AppendAccepted { .. });
+                context.send_to_id(held.to_id, held.term, held.message);
+            }
         }
-        let completes_identity = writes.completed < writes.identity_write && writes.identity_write <= id;
-        writes.completed = writes.completed.max(id);
-        writes.is_disk_full = false;
-        if completes_identity {
+        has_vote
+    }
+
+    /// Notes that every write up to `id` is durable. Returns the last index and the latency of the last of them.
+    pub fn complete_writes(&mut self, context: &mut Context, id: WriteId) -> Option<(u64, Duration)> {
+        assert!(id <= self.issued, "write {} was never issued", id.0);
+        let latency = *self.last_group_latency.insert(self.get_pending_age(context.run_time));
+        context.stalls.record_stall(context.now, Stall::WriteLatency, latency);
+        if self.completed < self.identity_write && self.identity_write <= id {
             // Earlier counts may be those of a discarded WAL.
-            (writes.boot_sync_count, writes.sync_count) = (0, 0);
-            if std::mem::take(&mut writes.are_files_copied) {
-                self.outputs.push_back(Output::AdoptWalFiles);
+            (context.sender.boot_sync_count, context.sender.sync_count) = (0, 0);
+            if std::mem::take(&mut self.are_files_copied) {
+                context.outputs.push_back(Output::AdoptWalFiles);
                 // Until the files are adopted, a restart gives the id up, so it is not durable yet.
-                writes.identity_write = writes.get_next_id();
-                writes.is_state_changed = true;
+                self.identity_write = self.mark_state_changed();
             }
-            self.probe_now();
+            context.probe_now();
         }
-        self.writes.sync_count = self.writes.sync_count.max(sync_count);
-        if let Some(LogPosition { term, index }) = self.get_log().get_position(persisted_index) {
-            self.raft.on_persist_entries(index, term);
-            self.observe_raft();
+        (self.completed, self.is_disk_full) = (self.completed.max(id), false);
+        let last = std::iter::from_fn(|| self.pending.pop_front_if(|write| write.id <= id)).last()?;
+        Some((last.last_index, context.run_time - last.issued_at))
+    }
+
+    /// Makes the next write store a new identity, in a new WAL if the old one was abandoned.
+    pub fn mark_identity_changed(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.is_wal_abandoned) {
+            context.outputs.push_back(Output::CreateWal);
         }
-        self.release_messages();
+        self.identity_write = self.mark_state_changed();
     }
 
-    /// Notes that a write failed for lack of space. The caller retries it until it completes.
-    pub fn handle_disk_full(&mut self, now: Duration) {
-        self.advance_time(now);
-        self.writes.is_disk_full = true;
-        self.needs_maintenance = true;
-    }
-
-    pub(crate) fn get_pending_write_age(&self) -> Duration {
-        self.writes.pending.front().map_or(Duration::ZERO, |write| self.run_time - write.issued_at)
-    }
-
-    /// Returns the duration of the last write, or the age of a pending one if that is longer.
-    pub(crate) fn get_write_latency(&self) -> Duration {
-        self.writes.last_group_latency.max(self.get_pending_write_age())
-    }
-
-    pub(crate) fn is_disk_stalled(&self) -> bool {
-        self.writes.is_disk_full || self.get_pending_write_age() >= self.config.timeouts.stall
-    }
-
-    pub(crate) fn is_identity_durable(&self) -> bool {
-        self.writes.is_completed(self.writes.identity_write)
-    }
-
-    fn is_vote_written(&self) -> bool {
-        self.writes.written_vote == (self.raft.term, self.raft.vote)
-    }
-
-    pub(crate) fn is_vote_durable(&self) -> bool {
-        self.is_vote_written() && self.writes.is_completed(self.writes.vote_write)
-    }
-
-    fn has_unwritten_state(&self) -> bool {
-        self.writes.is_state_changed || self.writes.needs_reset || !self.is_vote_written()
-    }
-
-    fn has_unwritten_changes(&self) -> bool {
-        self.has_unwritten_state() || self.writes.first_unwritten_index.is_some()
-    }
-
-    pub(crate) fn is_everything_durable(&self) -> bool {
-        !self.has_unwritten_changes() && self.writes.pending.is_empty()
-    }
-
-    /// Sends a message once the present log, term and vote are durable.
-    pub(crate) fn send_when_durable(&mut self, to_id: RaftId, term: u64, message: GroupMessage) {
-        let write = if self.has_unwritten_changes() { self.writes.get_next_id() } else { self.writes.issued };
-        let held = HeldMessage { write, to_id, term, message };
-        if self.writes.is_completed(write) {
-            return self.send_to_id(to_id, term, held.message);
+    /// Returns the write of everything that has changed, unless it may wait.
+    pub fn poll_write(
+        &mut self,
+        context: &Context,
+        group: &RaftGroup,
+        build_state: impl FnOnce() -> StoredState,
+    ) -> Option<Output> {
+        let has_unwritten_state = self.has_unwritten_state(group);
+        self.deferred_until.take_if(|until| context.now >= *until || has_unwritten_state);
+        let (id, log) = (self.get_covering_write(group), group.get_log());
+        if self.deferred_until.is_some() || self.is_wal_abandoned || id == self.issued {
+            return None;
         }
-        self.writes
-            .held_messages
-            .pop_back_if(|previous| previous.write == write && held.supersedes(previous));
-        self.writes.held_messages.push_back(held);
-    }
-
-    fn release_messages(&mut self) {
-        let completed = self.writes.completed;
-        while let Some(held) = self.writes.held_messages.pop_front_if(|held| held.write <= completed) {
-            let next = self.writes.held_messages.front();
-            if next.is_some_and(|next| next.write <= completed && next.supersedes(&held)) {
-                continue;
-            }
-            if !matches!(held.message, GroupMessage::AppendAccepted { .. }) {
-                // The election can only now proceed.
-                self.restart_election_timer();
-            }
-            self.send_to_id(held.to_id, held.term, held.message);
-        }
-    }
-
-    /// Writes a new identity at once, into a new WAL if the old one was abandoned.
-    pub(crate) fn write_identity(&mut self) {
-        if std::mem::take(&mut self.writes.is_wal_abandoned) {
-            self.outputs.push_back(Output::CreateWal);
-        }
-        self.writes.identity_write = self.writes.get_next_id();
-        self.writes.is_state_changed = true;
-        self.flush_write();
-    }
-
-    pub(crate) fn flush_write(&mut self) {
-        if self.writes.deferred_until.is_some_and(|until| self.now < until) && !self.has_unwritten_state() {
-            return;
-        }
-        self.writes.deferred_until = None;
-        let Some(identity) =
-            self.identity.as_ref().filter(|_| !self.writes.is_wal_abandoned && self.has_unwritten_changes())
-        else {
-            return;
-        };
-        let id = self.writes.get_next_id();
-        let is_vote_changed = !self.is_vote_written();
-        let (writes, log) = (&mut self.writes, self.raft.store());
-        if is_vote_changed {
-            (writes.written_vote, writes.vote_write) = ((self.raft.term, self.raft.vote), id);
+        if self.written_vote != get_vote(group) {
+            (self.written_vote, self.vote_write) = (get_vote(group), id);
         }
         let LogPosition { term, index } = log.get_base();
-        let reset = std::mem::take(&mut writes.needs_reset)
+        let reset = std::mem::take(&mut self.needs_reset)
             .then_some(curlew_storage::LogPosition { index: LogIndex(index), term: Term(term) });
-        let entries: Vec<_> = (writes.first_unwritten_index.take().unwrap_or(u64::MAX)
-            ..=log.get_last_index())
+        let last_index = log.get_last_index();
+        let entries: Vec<_> = (self.first_unwritten_index.take().unwrap_or(u64::MAX)..=last_index)
             .map(|index| {
                 let entry = log.get_entry(index);
                 let kind = if entry.is_membership { MEMBERSHIP_KIND } else { DATA_KIND };
@@ -325,45 +317,26 @@ impl Consensus {
             .collect();
         // A log with a configuration must also record that the previous one committed. Otherwise this
         // node could campaign, after a restart, in a configuration that is two changes old.
-        let needs_state = std::mem::take(&mut writes.is_state_changed)
-            || is_vote_changed
-            || reset.is_some()
-            || self.now >= writes.next_state_refresh_at
+        let needs_state = has_unwritten_state
+            || context.now >= self.next_state_refresh_at
             || entries.iter().any(|entry| entry.kind == MEMBERSHIP_KIND);
         let state = needs_state.then(|| {
-            writes.next_state_refresh_at = self.now + STATE_REFRESH_INTERVAL;
-            let state = StoredState {
-                identity: identity.clone(),
-                is_distrusted: self.condition == Condition::Damaged,
-                is_forked: self.rejoin.is_forked,
-                seal: self.seal.get_seal().cloned(),
-                term: self.raft.term,
-                vote: self.raft.vote,
-                commit_index: self.raft.raft_log.committed,
-                expects_checkpoint: self.catch_up.expectation_write.is_some(),
-                sync_records: self.peers.sync_records.clone(),
-            };
-            state.encode()
+            self.next_state_refresh_at = context.now + STATE_REFRESH_INTERVAL;
+            build_state().encode()
         });
-        writes.issued = id;
-        writes.pending.push_back(PendingWrite {
-            id,
-            last_index: log.get_last_index(),
-            issued_at: self.run_time,
-        });
-        self.outputs.push_back(Output::Write { id, batch: WalBatch { reset, entries, state } });
+        (self.issued, self.is_state_changed) = (id, false);
+        self.pending.push_back(PendingWrite { id, last_index, issued_at: context.run_time });
+        Some(Output::Write { id, batch: WalBatch { reset, entries, state } })
     }
 }
 
 impl HeldMessage {
     /// Returns whether this message makes `earlier` redundant.
     fn supersedes(&self, earlier: &Self) -> bool {
+        use GroupMessage::AppendAccepted;
         (self.to_id, self.term) == (earlier.to_id, earlier.term)
             && match (&self.message, &earlier.message) {
-                (
-                    GroupMessage::AppendAccepted { index },
-                    GroupMessage::AppendAccepted { index: earlier_index },
-                ) => index >= earlier_index,
+                (AppendAccepted { index }, AppendAccepted { index: earlier_index }) => index >= earlier_index,
                 (message, earlier_message) => message == earlier_message,
             }
     }

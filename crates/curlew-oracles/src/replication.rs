@@ -78,7 +78,7 @@ pub(crate) fn check_consensus_log(bytes: &[u8]) -> bool {
     let (version, entry_count) = (state.first().copied(), entries.len() as u64);
     let contents = WalContents { entries, state: Some(state), sync_count: 1, ..WalContents::default() };
     let result = start_consensus(0, StoredLog::Intact(contents));
-    if let Some(version @ (0 | 4..)) = version {
+    if let Some(version @ (0 | 5..)) = version {
         let error = result.as_ref().err().expect("the version is unknown");
         assert!(
             matches!(error, StartError::UnknownEntryKind(_))

@@ -63,7 +63,7 @@ impl StoredData {
             let has_checkpoint = applied != AppliedState::default();
             let reason = match log {
                 StoredLog::Empty if !has_checkpoint => return Err(StoredDataError::Empty),
-                StoredLog::Damaged { reason, .. } | StoredLog::Unreadable { reason, .. } => {
+                StoredLog::Damaged { reason, .. } => {
                     format!("its log cannot be read: {reason}")
                 }
                 _ => "its log does not continue its checkpoint".to_owned(),

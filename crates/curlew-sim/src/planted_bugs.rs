@@ -210,14 +210,14 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "acknowledge-before-sync",
-        edits: &[("curlew-consensus/src/writes.rs", "if self.writes.is_completed(write) {", "if true {")],
+        edits: &[("curlew-consensus/src/writes.rs", "if write <= self.completed {", "if true {")],
     },
     Bug {
         name: "emit-before-commit",
         edits: &[(
-            "curlew-consensus/src/consensus.rs",
-            "(emitted_index + 1..=self.get_commit_index())",
-            "(emitted_index + 1..=if self.get_writable().is_some() { log.get_last_index() } else { self.get_commit_index() })",
+            "curlew-consensus/src/applier.rs",
+            "(emitted + 1..=group.get_commit_index())",
+            "(emitted + 1..=if group.is_leader() && group.get_membership().is_formed() { log.get_last_index() } else { group.get_commit_index() })",
         )],
     },
     Bug {
@@ -225,19 +225,14 @@ pub const BUGS: &[Bug] = &[
         edits: &[
             (
                 "curlew-consensus/src/rejoin.rs",
-                "if member.learner_id != Some(self.rejoin.next_id) {",
-                "if let Some(id) = member.voter_id.filter(|_| self.condition == Condition::Empty) {
-                    self.rejoin.next_id = id;
-                    self.rebuild_raft_on_log(id, build_hard_state(0, 0, 0), Arc::clone(&self.membership));
-                    self.adopt_next_id(newest);
-                } else if member.learner_id != Some(self.rejoin.next_id) {",
+                "if member.learner_id != Some(id) {",
+                "if let Some(id) = member.voter_id.filter(|_| node.trust.get_condition() == Condition::Empty) {
+                    node.group.restart(GroupState { id, ..GroupState::default() }, Arc::default());
+                    adopt_id(node, &newest);
+                } else if member.learner_id != Some(id) {",
             ),
-            ("curlew-consensus/src/rejoin.rs", "sync_count > found_count", "false"),
-            (
-                "curlew-consensus/src/peers.rs",
-                "sender.boot_sync_count < record.earlier_boots_sync_count",
-                "false",
-            ),
+            ("curlew-consensus/src/discovery.rs", "expected > count", "expected > count && false"),
+            ("curlew-consensus/src/peers.rs", "sender.boot_sync_count < earlier_boots_sync_count", "false"),
         ],
     },
     Bug {

@@ -12,9 +12,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::node::{Checkpoint, Node, Process, State, WAL_CONFIG};
-use crate::founding::DISCOVERY_DURATION;
+use crate::applier::{Activity, CheckpointNeed};
 use crate::membership::{History, LogPosition, RaftId};
 use crate::message::{Body, Condition, GroupMessage};
+use crate::peers::DISCOVERY_DURATION;
 use crate::{AdminError, Consensus, Message, Output, Status};
 
 pub const fn milliseconds(count: u64) -> Duration {
@@ -219,11 +220,11 @@ impl Cluster {
     }
 
     pub fn get_condition(&self, index: usize) -> Condition {
-        self.get_process(index).consensus.condition
+        self.get_process(index).consensus.get_node().trust.get_condition()
     }
 
     pub fn get_raft_id(&self, index: usize) -> u64 {
-        self.get_process(index).consensus.raft.id
+        self.get_process(index).consensus.get_node().group.get_state().id
     }
 
     pub fn get_epoch(&self, index: usize) -> Epoch {
@@ -258,7 +259,13 @@ impl Cluster {
     }
 
     fn get_history_key(&self, index: usize) -> u64 {
-        let identity = self.get_process(index).consensus.identity.as_ref().filter(|_| self.accepts_data_loss);
+        let identity = self
+            .get_process(index)
+            .consensus
+            .get_node()
+            .trust
+            .get_identity()
+            .filter(|_| self.accepts_data_loss);
         identity.map_or(0, |identity| identity.history.epoch)
     }
 
@@ -331,7 +338,7 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let Some(Process { consensus, state, .. }) = &node.process else { return };
         let checkpoint_index = state.applied.index;
-        let is_replacing_state = consensus.applier.is_discarding || consensus.catch_up.is_installing;
+        let is_replacing_state = consensus.get_node().applier.get_activity() != Activity::Applying;
         if checkpoint_index.0 > 0
             && checkpoint_index <= consensus.get_status().durable_index
             && !is_replacing_state
@@ -380,7 +387,8 @@ impl Cluster {
         let Some(leader) = self.find_leader() else { return false };
         let membership = self.get_status(leader).membership;
         let is_settled = !membership.is_joint()
-            && self.get_process(leader).consensus.get_log().get_last_index() == self.get_committed_index().0;
+            && self.get_process(leader).consensus.get_node().group.get_log().get_last_index()
+                == self.get_committed_index().0;
         is_settled
             && membership.get_members().map(|member| parse_name(member.name)).all(|index| {
                 self.nodes[index].process.as_ref().is_none_or(|process| {
@@ -401,9 +409,9 @@ impl Cluster {
             format!(
                 "n{index} {role:?} id {} term {term} leader {leader:?} log {:?}..{:?} commit {commit_index} \
                  applied {} {not_ready_reason:?}\n",
-                consensus.raft.id,
-                consensus.get_log().get_base(),
-                consensus.get_log().get_last(),
+                consensus.get_node().group.get_state().id,
+                consensus.get_node().group.get_log().get_base(),
+                consensus.get_node().group.get_log().get_last(),
                 state.applied.index,
             )
         };
@@ -428,7 +436,7 @@ impl Cluster {
             return self.schedule(delay, index, event);
         }
         let (consensus, now) = (&mut process.consensus, self.now - process.started_at);
-        let previous_condition = consensus.condition;
+        let previous_condition = consensus.get_node().trust.get_condition();
         match event {
             Event::Deliver { from, bytes } => {
                 consensus.handle_message(now, &get_name(from), postcard::from_bytes(&bytes).unwrap());
@@ -437,7 +445,8 @@ impl Cluster {
             Event::Timer => {
                 process.timer_at.take_if(|at| *at <= self.now);
                 consensus.handle_timeout(now);
-                if consensus.catch_up.unreadable_index == 0 && consensus.needs_checkpoint() {
+                if consensus.get_node().applier.get_indexes().unreadable == 0 && consensus.needs_checkpoint()
+                {
                     self.write_checkpoint(index, u64::MAX);
                 }
             }
@@ -463,7 +472,10 @@ impl Cluster {
                 }
             }
             Event::Installed(state) => {
-                let is_replacement = consensus.catch_up.replacement.is_some();
+                let is_replacement = matches!(
+                    consensus.get_node().applier.get_need(),
+                    Some(CheckpointNeed::Replacement { .. })
+                );
                 assert!(
                     !is_replacement || std::mem::take(&mut process.has_kept_files),
                     "n{index} replaced its data without keeping it"
@@ -488,9 +500,8 @@ impl Cluster {
 
     fn observe_condition(&mut self, index: usize, previous: Condition) {
         let consensus = &self.get_process(index).consensus;
-        let holds_fence =
-            consensus.get_durable_index() >= consensus.rejoin.fence_index && consensus.rejoin.fence_index > 0;
-        let path = match (previous, consensus.condition) {
+        let holds_fence = !consensus.get_node().trust.is_unconfirmed(consensus.get_node().context.run_time);
+        let path = match (previous, consensus.get_node().trust.get_condition()) {
             (Condition::Trusted, Condition::Trusted) => return,
             (Condition::Quarantined | Condition::CatchingUp, Condition::Trusted) if holds_fence => {
                 "confirmed by a fence"
@@ -517,12 +528,13 @@ impl Cluster {
         let Node { process: Some(Process { consensus, .. }), promised, .. } = &mut self.nodes[index] else {
             return;
         };
-        let (term, log) = (consensus.raft.term, consensus.get_log());
+        let (term, log) = (consensus.get_node().group.get_term(), consensus.get_node().group.get_log());
         *promised = (promised.0.max(term), promised.1.max(log.get_last()));
-        let is_following =
-            consensus.condition == Condition::Trusted && consensus.raft.leader_id != raft::INVALID_ID;
+        let is_following = consensus.get_node().trust.get_condition() == Condition::Trusted
+            && consensus.get_node().group.get_leader_id() != crate::membership::NO_ID;
         let is_elected = consensus.get_writable().is_some()
-            && self.leaders.get(&(consensus.membership.history.epoch, term)) != Some(&index);
+            && self.leaders.get(&(consensus.get_node().group.get_membership().history.epoch, term))
+                != Some(&index);
         let find_inherited_end = || {
             (0..=log.get_last_index())
                 .rev()
@@ -567,7 +579,7 @@ impl Cluster {
         let (sync_latency, process) = (node.sync_latency, node.process.as_mut()?);
         let has_one_leader = !self.allows_two_leaders && !self.is_outside_fault_model;
         if let Some(writable) = process.consensus.get_writable().filter(|_| has_one_leader) {
-            let key = (process.consensus.membership.history.epoch, writable.term.0);
+            let key = (process.consensus.get_node().group.get_membership().history.epoch, writable.term.0);
             assert_eq!(
                 *self.leaders.entry(key).or_insert(index),
                 index,

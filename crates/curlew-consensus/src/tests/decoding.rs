@@ -26,11 +26,10 @@ static SAMPLES: LazyLock<[Vec<u8>; 4]> = LazyLock::new(|| {
         may_defer_write: false,
     };
     let append = Message {
-        sender: consensus.get_sender(),
+        sender: consensus.get_node().context.sender,
         body: Body::Group { to_id: 1, to_boot_id: 2, term: 2, message },
     };
-    consensus.writes.is_state_changed = true;
-    consensus.flush_write();
+    consensus.advance_time(Default::default()).writes.mark_state_changed();
     let Some(Output::Write { batch, .. }) = consensus.poll_output() else {
         panic!("the state was not written")
     };

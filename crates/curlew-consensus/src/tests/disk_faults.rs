@@ -9,7 +9,7 @@ use curlew_types::{LogIndex, Term};
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::node::{Checkpoint, State, WAL_CONFIG, read_seq_range};
 use super::operator::{readmit_member, run_recovery};
-use crate::message::{Condition, GroupMessage};
+use crate::message::{Body, Condition, GroupMessage, JoinRequest};
 use crate::{
     AdminError, CheckpointRefused, Config, Consensus, LocalCheckpoint, StartError, StoredLog, Timeouts,
 };
@@ -131,11 +131,15 @@ fn forgotten_vote_is_void_once_the_fence_commits() {
     // A handover makes a campaign that ignores the leader's lease. The target's vote arrives.
     let (term, leader_id) = (cluster.get_status(leader).term, cluster.get_raft_id(leader));
     cluster.call(candidate, |consensus, now| {
-        consensus.advance_time(now);
-        consensus.step_raft(leader_id, term.0, GroupMessage::TimeoutNow);
+        let node = consensus.advance_time(now);
+        node.group.step(leader_id, term.0, GroupMessage::TimeoutNow);
+        node.observe_group();
     });
     cluster.run_for(milliseconds(5));
-    assert_eq!(cluster.get_process(target).consensus.raft.vote, cluster.get_raft_id(candidate));
+    assert_eq!(
+        cluster.get_process(target).consensus.get_node().group.get_state().vote,
+        cluster.get_raft_id(candidate)
+    );
 
     cluster.nodes[candidate].paused_until = cluster.now + milliseconds(300);
     cluster.nodes[target].restore_image(&image, true);
@@ -167,7 +171,10 @@ fn follower_whose_log_went_backwards_without_a_trace_is_repaired() {
     cluster.commit(10);
     cluster.nodes[target].restore_image(&image, true);
     for process in cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut()) {
-        process.consensus.peers.sync_records.insert(id, Default::default());
+        let peers = &mut process.consensus.advance_time(Duration::ZERO).context.peers;
+        let mut records = peers.get_sync_records().clone();
+        records.insert(id, Default::default());
+        peers.set_sync_records(records);
     }
     cluster.restart(target);
     cluster.wait_until_converged();
@@ -252,8 +259,10 @@ fn stale_join_request_does_not_evict_a_newer_incarnation() {
     wipe(&mut cluster, target);
     cluster.wait_until_converged();
     let expected = cluster.get_status(leader).membership;
-    cluster.call(leader, |consensus, _| {
-        consensus.handle_join(&get_name(target), 12345, membership.history, join_index)
+    let sender = cluster.get_process(target).consensus.get_node().context.sender;
+    let body = Body::Join(JoinRequest { id: 12345, history: membership.history, join_index });
+    cluster.call(leader, |consensus, now| {
+        consensus.handle_message(now, &get_name(target), crate::Message { sender, body })
     });
     cluster.run_for(seconds(1));
     assert_eq!(cluster.get_status(leader).membership, expected);
@@ -313,7 +322,11 @@ fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
     drop(wal);
     assert_eq!(start(0, timeouts), Some(StartError::UnknownStateVersion(99)));
 
-    let damaged = StoredLog::Damaged { reason: "a checksum is wrong".into(), state: Some(vec![99].into()) };
+    let damaged = StoredLog::Damaged {
+        reason: "a checksum is wrong".into(),
+        is_unreadable: false,
+        state: Some(vec![99].into()),
+    };
     assert_eq!(start_from(0, timeouts, damaged), Some(StartError::UnknownStateVersion(99)));
     let entries = vec![LogEntry { index: LogIndex(1), term: Term(1), kind: 7, data: Bytes::new() }];
     let log = StoredLog::Intact(WalContents { entries, ..WalContents::default() });
@@ -556,7 +569,7 @@ fn learner_of_a_lost_history_returns_to_the_live_one() {
     assert_eq!(run_recovery(&mut cluster, a, &majority), Ok(()));
     cluster.run_for(seconds(1));
     let (founder, learner) =
-        if cluster.get_process(a).consensus.leadership.is_some() { (a, b) } else { (b, a) };
+        if cluster.get_process(a).consensus.get_node().leadership.is_some() { (a, b) } else { (b, a) };
     wipe(&mut cluster, founder);
     cluster.restart(learner);
     cluster.heal();

@@ -170,7 +170,8 @@ fn node_does_not_reuse_an_id_that_another_history_has_admitted() {
         cluster.nodes[1].sync_latency = milliseconds(20);
         cluster.restart(2);
         let find_admitted_id = |cluster: &Cluster| {
-            cluster.get_process(1).consensus.get_log_end_membership().members[&get_name(2)].learner_id
+            cluster.get_process(1).consensus.get_node().group.get_log_end_membership().members[&get_name(2)]
+                .learner_id
         };
         cluster.wait_until("n1 appends the admission", |cluster| find_admitted_id(cluster).is_some());
         let admitted_id = find_admitted_id(&cluster).unwrap();

@@ -82,7 +82,10 @@ fn recovery_through_a_removed_node_succeeds_when_the_founder_lacks_the_removal()
     assert_eq!(result, Ok(()));
     cluster.wait_until("the node knows of its removal", |cluster| cluster.get_status(removed).is_removed);
     let removal_index = cluster.get_status(removed).membership.position.index;
-    assert_eq!(cluster.get_process(removed).consensus.membership.position.index, removal_index);
+    assert_eq!(
+        cluster.get_process(removed).consensus.get_node().group.get_membership().position.index,
+        removal_index
+    );
     let old_epoch = cluster.get_epoch(removed);
 
     cluster.accepts_data_loss = true;

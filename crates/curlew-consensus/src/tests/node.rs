@@ -94,6 +94,20 @@ pub struct Process {
     pub timer_at: Option<Duration>,
 }
 
+impl Consensus {
+    /// Returns [`crate::Status::writable`] without the cost of a status.
+    pub(super) fn get_writable(&self) -> Option<crate::Writable> {
+        self.get_node().leadership.as_ref()?.get_writable(&self.get_node().group)
+    }
+
+    /// Returns the size of the log in memory.
+    pub(super) fn get_retained_bytes(&self) -> u64 {
+        self.count_log_bytes_after(curlew_types::LogIndex(
+            self.get_node().group.get_log().get_evicted_index(),
+        ))
+    }
+}
+
 impl Node {
     pub fn new(name: NodeName, peers: BTreeMap<NodeName, String>, seed: u64) -> Self {
         Self {

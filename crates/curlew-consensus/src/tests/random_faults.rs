@@ -203,7 +203,11 @@ fn run_seed(seed: u64, severity: Severity) -> Cluster {
     let mut cluster = run.cluster;
     heal_transient_faults(&mut cluster);
     for index in 0..cluster.nodes.len() {
-        if cluster.nodes[index].process.as_ref().is_none_or(|process| process.consensus.is_shutting_down) {
+        if cluster.nodes[index]
+            .process
+            .as_ref()
+            .is_none_or(|process| process.consensus.get_node().election.is_shutting_down())
+        {
             cluster.restart(index);
         }
     }

@@ -191,7 +191,7 @@ fn restart_replays_the_log_from_the_wal_within_the_memory_limit() {
         let limit = StoredLog::create_load_limit(LogIndex(0), 1280);
         let (wal, log) =
             StoredLog::split(Wal::open_with_limit(node.disk.to_shared(), WAL_CONFIG, limit).unwrap());
-        let config = process.consensus.config.clone();
+        let config = process.consensus.get_node().context.config.clone();
         process.consensus = Consensus::new(config, log, LocalCheckpoint::Absent, Duration::ZERO).unwrap();
         process.wal = wal;
         assert!(process.consensus.get_retained_bytes() < 4000);
@@ -277,7 +277,15 @@ fn proposal_refused_in_aborted_handover_blocks_its_successor() {
             },
         );
     cluster.run_for(milliseconds(50));
-    cluster.call(leader, |consensus, _| consensus.start_handover());
+    cluster.call(leader, |consensus, now| {
+        let node = consensus.advance_time(now);
+        node.leadership.as_mut().unwrap().start_handover(
+            &mut node.context,
+            &node.group,
+            Duration::MAX,
+            "a test",
+        );
+    });
     assert_eq!(cluster.get_status(leader).writable, None);
     assert!(propose_in(&mut cluster, leader, writable, Bytes::from_static(b"refused")).is_err());
 
@@ -297,8 +305,9 @@ fn overload_refusal_ends_the_generation() {
     let consensus = &mut cluster.nodes[0].process.as_mut().unwrap().consensus;
     let Writable { term, generation, .. } = consensus.get_writable().unwrap();
     let data = Bytes::from(vec![0; 8 << 20]);
-    let results: Vec<_> =
-        (0..34).map(|_| consensus.propose(consensus.now, term, generation, data.clone()).err()).collect();
+    let results: Vec<_> = (0..34)
+        .map(|_| consensus.propose(consensus.get_node().context.now, term, generation, data.clone()).err())
+        .collect();
     assert_eq!(results[31..], [None, Some(Refused::Overloaded), Some(Refused::NotWritable)]);
 }
 
@@ -407,7 +416,8 @@ fn dropped_appends_and_acknowledgements_are_repaired_within_two_heartbeats() {
 
 /// Runs `run_load`, and returns how many syncs each node made, in ascending order.
 fn count_syncs(cluster: &mut Cluster, duration: Duration) -> Vec<(u64, usize)> {
-    let get_count = |cluster: &Cluster, index| cluster.get_process(index).consensus.writes.sync_count;
+    let get_count =
+        |cluster: &Cluster, index| cluster.get_process(index).consensus.get_node().context.sender.sync_count;
     let initial_counts = Vec::from_iter((0..5).map(|index| get_count(cluster, index)));
     run_load(cluster, duration);
     let mut counts =
@@ -451,7 +461,7 @@ fn a_deferred_write_counts_for_no_commit() {
         .get_others(&[leader])
         .into_iter()
         .for_each(|index| cluster.nodes[index].sync_latency = seconds(5));
-    let last_index = cluster.get_process(leader).consensus.get_log().get_last_index();
+    let last_index = cluster.get_process(leader).consensus.get_node().group.get_log().get_last_index();
     run_load(&mut cluster, milliseconds(100));
     assert!(cluster.get_status(leader).commit_index.0 <= last_index);
 }
@@ -553,8 +563,8 @@ fn paused_leader_answers_no_barrier_from_its_last_confirmed_round() {
     let mut cluster = Cluster::start(3, 1);
     let leader = cluster.get_leader();
     cluster.wait_until("no round is in flight", |cluster| {
-        let leadership = cluster.get_process(leader).consensus.leadership.as_ref().unwrap();
-        leadership.confirmed_round == leadership.round
+        let leadership = cluster.get_process(leader).consensus.get_node().leadership.as_ref().unwrap();
+        !leadership.is_round_in_flight()
     });
     cluster.nodes[leader].paused_until = cluster.now + seconds(1);
     cluster.wait_until("another node leads", |cluster| cluster.find_leader() != Some(leader));
@@ -570,10 +580,11 @@ fn entry_that_is_replaced_and_restored_is_not_durable_through_its_first_write() 
     let (leader_id, follower) = (cluster.get_raft_id(cluster.get_leader()), (cluster.get_leader() + 1) % 3);
     cluster.run_for(seconds(1));
     let consensus = &mut cluster.nodes[follower].process.as_mut().unwrap().consensus;
-    let (previous, first_write) = (consensus.get_log().get_last(), consensus.writes.get_next_id());
+    let node = consensus.advance_time(Duration::ZERO);
+    let (previous, first_write) = (node.group.get_log().get_last(), node.writes.mark_state_changed());
     for (leader_term, entry_term) in [(10, 10), (11, 11), (12, 10)] {
         let entries = vec![WireEntry { term: entry_term, is_membership: false, data: Bytes::new() }];
-        consensus.step_raft(
+        node.group.step(
             leader_id,
             leader_term,
             GroupMessage::Append {
@@ -584,11 +595,12 @@ fn entry_that_is_replaced_and_restored_is_not_durable_through_its_first_write() 
                 may_defer_write: false,
             },
         );
-        consensus.flush_write();
+        node.observe_group();
+        node.flush_write();
     }
     // A crash after the second write would leave the entry of term 11.
-    consensus.handle_write_completed(consensus.now, first_write, 1000);
-    assert_eq!(consensus.raft.raft_log.persisted, previous.index);
+    consensus.handle_write_completed(consensus.get_node().context.now, first_write, 1000);
+    assert_eq!(consensus.get_node().group.get_persisted_index(), previous.index);
 }
 
 #[test]

@@ -49,7 +49,9 @@ fn old_disk_never_elects_a_log_behind_a_commit_that_a_holder_with_a_stalled_disk
     cluster.kill(old);
     cluster.restart(holder);
     // It would otherwise expose the old disk.
-    cluster.call(holder, |consensus, _| consensus.peers.sync_records.clear());
+    cluster.call(holder, |consensus, now| {
+        consensus.advance_time(now).context.peers.set_sync_records(Default::default())
+    });
     cluster.nodes[holder].sync_latency = seconds(40);
     roll_back(&mut cluster, old, &image);
     cluster.restart(behind);
@@ -113,7 +115,9 @@ fn intact_nodes_whose_logs_have_forked_take_no_part_until_they_are_emptied() {
             cluster.nodes[index].apply_latency = seconds(3600);
             cluster.restart(index);
             // They would otherwise expose the old disk, and leave the cluster without a majority.
-            cluster.call(index, |consensus, _| consensus.peers.sync_records.clear());
+            cluster.call(index, |consensus, now| {
+                consensus.advance_time(now).context.peers.set_sync_records(Default::default())
+            });
         }
         let is_holder_ready = |cluster: &Cluster| holders.iter().any(|&index| cluster.is_ready(index));
         assert!(!cluster.run_until(seconds(5), is_holder_ready));

@@ -29,7 +29,9 @@ fn leader_does_not_hand_over_to_a_disk_that_is_as_slow() {
         cluster.restart(first_leader);
         cluster.wait_until("a node leads", |cluster| cluster.find_leader().is_some());
         let (leader, index) = (cluster.get_leader(), cluster.get_committed_index());
-        run_load(&mut cluster, 30, |cluster| assert_eq!(cluster.find_leader(), Some(leader)));
+        run_load(&mut cluster, 30, |cluster| {
+            assert!(cluster.find_leader() == Some(leader), "{}", cluster.describe())
+        });
         assert!(cluster.get_committed_index().0 > index.0 + 200);
 
         let fast = (leader + 1) % 5;

@@ -1,0 +1,166 @@
+//! A data directory's Raft id, and how far the node may rely on it.
+//!
+//! A restarted node may run on an old copy of its disk without any trace of that. It then has
+//! forgotten acknowledgements and votes, which may still be in flight. So it stays silent until a
+//! leader has committed a *fence*: an entry appended after this boot, and acknowledged by a majority
+//! without this node.
+//!
+//! - The leader's log up to the fence holds every entry that the earlier self helped to commit, or
+//!   still can. The node votes only once it holds the fence.
+//! - A campaign that the earlier self voted in began before the fence existed. If its term is above
+//!   the leader's, it needs a vote from a node that acknowledged the fence. That node had not voted
+//!   in it before, and refuses afterwards because its log is newer. So the forgotten vote is void.
+//! - Holding the fence, the node votes only in terms above the leader's, so it cannot add a second
+//!   vote to a term that has a leader.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use curlew_types::NodeName;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::group::RaftGroup;
+use crate::membership::{History, MembershipVersion, NO_ID, RaftId};
+use crate::message::{Condition, Report};
+use crate::peers::{DISCOVERY_DURATION, Reports};
+
+/// The id of a data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub id: RaftId,
+    pub history: History,
+    /// A configuration that contains `id`. The id is retired once a later one lacks it.
+    pub admitted_version: MembershipVersion,
+    /// The epochs that `history` has retired. The log may not hold an entry of `history` yet.
+    #[serde(skip)]
+    pub retired_epochs: BTreeSet<u64>,
+}
+
+/// What is wrong with a data directory. A new id clears it.
+#[derive(Clone, Default)]
+pub(crate) struct Damage {
+    /// Why the stored id cannot be used, for operators.
+    pub reason: String,
+    /// The device failed to read files that the stored id needs. They are unchanged, and a restart may load them.
+    pub has_read_error: bool,
+    /// The directory holds only the first checkpoint of a restore, so another restore may replace it.
+    pub is_restore_interrupted: bool,
+    /// The log has contradicted a leader's.
+    pub is_forked: bool,
+    /// A checkpoint that could not be loaded is still on disk, and must be discarded before a new log is created.
+    pub has_damaged_checkpoint: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Trust {
+    condition: Condition,
+    identity: Option<Identity>,
+    damage: Damage,
+    /// The end of the log that this boot found.
+    boot_last_index: u64,
+    fence_index: u64,
+    /// The `run_time` until which this node, which no leader has confirmed, votes only for the newest log.
+    unconfirmed_until: Duration,
+    /// The `run_time` since which this node has reached a majority, and no leader has made progress.
+    waiting_since: Duration,
+}
+
+/// Returns the names in `--peers` that the membership has never had, and that do not answer, if the answering
+/// nodes are no majority because of them. The disk may then be from before the cluster grew.
+pub(crate) fn list_blocking_peers<'a>(context: &'a Context, reports: &Reports) -> Vec<&'a NodeName> {
+    let newest = context.peers.get_newest();
+    let unknown_names = context.config.peers.keys().filter(|name| !newest.has_had_name(name));
+    let names = newest.get_voters().map(|(_, name)| name).chain(unknown_names.clone());
+    let has_majority = 2 * names.clone().filter(|name| reports.contains_key(*name)).count() > names.count();
+    unknown_names.filter(|name| !has_majority && !reports.contains_key(*name)).collect()
+}
+
+impl Trust {
+    pub fn new(condition: Condition, identity: Option<Identity>, boot_last_index: u64) -> Self {
+        Self { condition, identity, boot_last_index, ..Self::default() }
+    }
+
+    pub fn get_condition(&self) -> Condition {
+        self.condition
+    }
+
+    pub fn get_identity(&self) -> Option<&Identity> {
+        self.identity.as_ref()
+    }
+
+    pub fn get_damage(&self) -> &Damage {
+        &self.damage
+    }
+
+    pub fn get_boot_last_index(&self) -> u64 {
+        self.boot_last_index
+    }
+
+    pub fn record_damage(&mut self, condition: Condition, damage: Damage) {
+        (self.condition, self.damage) = (condition, damage);
+    }
+
+    /// Notes a heartbeat. A leader that commits without this node will commit the fence too.
+    pub fn observe_heartbeat(&mut self, run_time: Duration, has_committed: bool, fence_index: Option<u64>) {
+        if self.condition == Condition::CatchingUp || has_committed {
+            self.waiting_since = run_time;
+        }
+        if let (Condition::Quarantined, Some(fence_index)) = (self.condition, fence_index) {
+            (self.condition, self.fence_index) = (Condition::CatchingUp, fence_index);
+        }
+    }
+
+    /// Returns whether this node has lately left quarantine without a fence, and has followed no leader since.
+    pub fn is_unconfirmed(&self, run_time: Duration) -> bool {
+        run_time < self.unconfirmed_until
+    }
+
+    pub fn observe_leader(&mut self, group: &RaftGroup) {
+        if group.get_leader_id() != NO_ID && group.has_committed_in_term() {
+            self.unconfirmed_until = Duration::ZERO;
+        }
+    }
+
+    /// Ends the quarantine if it may end, and returns why. `reports` include this node's own.
+    pub fn poll_quarantine(
+        &mut self,
+        context: &Context,
+        group: &RaftGroup,
+        reports: &Reports,
+    ) -> Option<&str> {
+        let (newest, timeout) = (context.peers.get_newest(), context.config.timeouts.quarantine);
+        let find_report = |id: RaftId, name: &NodeName| reports.get(name).filter(|report| report.id == id);
+        let is_answering = |name| reports.contains_key(name);
+        let is_catching_up = self.condition == Condition::CatchingUp;
+        if is_catching_up && group.get_durable_index() >= self.fence_index {
+            self.condition = Condition::Trusted;
+            return Some("a leader has caught it up");
+        }
+        let reason = if reports[&context.config.name].seal.is_some()
+            || !newest.has_quorum(|id, name| find_report(id, name).is_some_and(Report::is_participating))
+            || !list_blocking_peers(context, reports).is_empty()
+        {
+            // Taking part would not help, and the peers that could expose an old disk have not answered.
+            self.waiting_since = context.run_time;
+            return None;
+        } else if context.run_time >= self.waiting_since + timeout {
+            "no leader confirmed it in time"
+        // A bootstrap node that was rolled back is the only id in its old configuration, so names count too.
+        } else if newest.members.keys().chain(newest.outgoing_voters.values()).all(is_answering)
+            // The other names in `--peers` may answer for the cluster that this node is meant for.
+            && (context.run_time >= DISCOVERY_DURATION || context.config.peers.keys().all(is_answering))
+            && !(is_catching_up && reports.values().any(|report| report.is_leader))
+            && !newest.has_quorum(|id, name| {
+                id != context.sender.id && find_report(id, name).is_some_and(Report::is_acknowledging)
+            })
+        {
+            "every member has answered, and there is no majority without it"
+        } else {
+            return None;
+        };
+        // The voter with the newest log may have a whole quarantine before it, or may be unable to win at all.
+        (self.condition, self.unconfirmed_until) = (Condition::Trusted, context.run_time + timeout * 2);
+        Some(reason)
+    }
+}

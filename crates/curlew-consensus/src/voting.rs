@@ -1,0 +1,103 @@
+//! Whether a node campaigns, which logs it votes for, and when it gives up leading.
+
+use std::time::Duration;
+
+use curlew_types::NodeName;
+
+use crate::applier::Activity;
+use crate::cluster_match::explain_unconfirmed_cluster;
+use crate::membership::{LogPosition, NO_ID, RaftId};
+use crate::message::GroupMessage;
+use crate::node::Node;
+use crate::stalls::Stall;
+
+/// How much faster a successor's writes must be than those of a leader with a slow disk. A write waits for one
+/// sync or two, so equal disks can differ by half of this.
+const MIN_SUCCESSOR_SPEEDUP: u32 = 4;
+
+/// Returns a peer that answers, and reports a committed position after `last`.
+pub(crate) fn find_later_commit(node: &Node, last: LogPosition) -> Option<&NodeName> {
+    let mut reports = node.context.peers.get_recent_reports().filter(|(_, report)| report.commit > last);
+    Some(reports.find(|(_, report)| !report.is_forked && report.history == node.get_own_history())?.0)
+}
+
+/// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old, it
+/// has forgotten entries that it acknowledged. So it never votes for a log behind a reported commit, which cannot
+/// win without a rollback. Holders may not know of a commit, so at first it goes by the voters' whole logs too.
+fn may_support_log(node: &Node, last: LogPosition) -> bool {
+    let mut voters = (node.context.peers.get_recent_reports())
+        .filter(|(_, report)| report.is_participating() && node.group.get_membership().is_voter(report.id));
+    find_later_commit(node, last).is_none()
+        && !(node.trust.is_unconfirmed(node.context.run_time)
+            && voters.any(|(_, voter)| voter.log_end.1 > last))
+}
+
+pub(crate) fn may_campaign(node: &Node) -> bool {
+    !node.group.is_leader()
+        && node.may_vote()
+        && node.group.get_membership().has_vote(node.context.sender.id)
+        && !node.election.is_shutting_down()
+        && node.applier.get_activity() != Activity::Installing
+        // `raft` asserts that a new leader's log is durable. A completed write ends this wait.
+        && node.writes.is_everything_durable(&node.group)
+        && may_support_log(node, node.group.get_log().get_last())
+}
+
+pub(crate) fn get_campaign_deadline(node: &Node) -> Option<Duration> {
+    may_campaign(node).then(|| match node.group.get_membership().is_sole_voter(node.context.sender.id) {
+        true => Duration::ZERO,
+        false => node.election.get_deadline(node.context.run_time),
+    })
+}
+
+pub(crate) fn handle_vote_message(node: &mut Node, from: RaftId, term: u64, message: GroupMessage) {
+    let is_unsupported =
+        matches!(message, GroupMessage::VoteRequest { last, .. } if !may_support_log(node, last));
+    let (run_time, previous_vote) = (node.context.run_time, node.group.get_state().vote);
+    if node.may_vote()
+        && !is_unsupported
+        && node.election.admit_vote_message(run_time, &mut node.group, from, term, &message)
+    {
+        node.group.step(from, term, message);
+        node.observe_group();
+        if node.group.get_state().vote != previous_vote {
+            node.election.restart_timer(&mut node.context);
+        }
+    }
+}
+
+pub(crate) fn handle_leader_disconnected(node: &mut Node) {
+    let ignored_request = node.election.record_disconnect(node.context.run_time, &node.group);
+    // Only a node whose log is durable can campaign.
+    node.writes.set_deferral(None);
+    // A node that still knows a leader ignores pre-votes.
+    node.group.set_leader_id(NO_ID);
+    if let Some(request) = ignored_request {
+        handle_vote_message(node, request.from, request.term, request.message);
+    }
+}
+
+/// Notes whether this node has stalled, and makes a leader that is not eligible hand over.
+pub(crate) fn update_eligibility(node: &mut Node) {
+    let Node { context, group, writes, applier, election, leadership, .. } = node;
+    let (run_time, timeout) = (context.run_time, context.config.timeouts.stall);
+    context.stalls.record_stall(context.now, Stall::WriteLatency, writes.get_pending_age(run_time));
+    let is_disk_stalled = writes.is_disk_full() || writes.get_pending_age(run_time) >= timeout;
+    if is_disk_stalled || applier.is_stalled(context, group) || explain_unconfirmed_cluster(context).is_some()
+    {
+        election.record_stall(run_time);
+    }
+    let Some(leadership) = leadership else { return };
+    leadership.expire_handover(context, group);
+    let cause = match election.is_shutting_down() {
+        true => "this node is stopping",
+        false if is_disk_stalled => "this node's disk is full or stalled",
+        false if election.has_stalled(run_time) => "this node's applier, executor or disk has stalled",
+        false => return,
+    };
+    // A successor whose disk is as slow would hand over again before it has served.
+    let latency = writes.get_latency(run_time);
+    let is_slow = latency >= timeout && !writes.is_disk_full() && !election.is_shutting_down();
+    let max_write_latency = if is_slow { latency / MIN_SUCCESSOR_SPEEDUP } else { Duration::MAX };
+    leadership.start_handover(context, group, max_write_latency, cause);
+}
