@@ -14,6 +14,27 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: No node leads, so every write fails. Restore a majority of the nodes.
+  - name: a member that a recovery left out returns, and is sealed
+    interval: 1m
+    input_series:
+      - { series: 'curlew_is_leader{instance="n1"}', values: "1x12" }
+      - { series: 'curlew_member_voter{instance="n1",member="n2"}', values: "0x12" }
+      - { series: 'curlew_member_voter{instance="n2",member="n2"}', values: "1x12" }
+      - { series: 'curlew_is_sealed{instance="n2"}', values: "0 0 1x10" }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: CurlewNodeSealed, exp_alerts: [] }
+      - eval_time: 3m
+        alertname: CurlewNodeSealed
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: n2 }
+            exp_annotations:
+              summary: n2 is sealed, and may hold writes that the cluster lacks. Its /v1/status names the command to run.
+      - eval_time: 11m
+        alertname: CurlewMemberNotVoting
+        exp_alerts:
+          - exp_labels: { severity: warning, member: n2 }
+            exp_annotations:
+              summary: n2 does not vote, so the cluster keeps fewer copies. Replace, readmit or remove it.
   - name: rejections are ordinary, and overload is not
     interval: 1m
     input_series:

@@ -21,6 +21,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is not ready. Its /v1/status gives the reason."
+      - alert: CurlewNodeSealed
+        expr: curlew_is_sealed == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is sealed, and may hold writes that the cluster lacks. Its /v1/status names the command to run."
+      - alert: CurlewMemberNotVoting
+        expr: min by (member) (curlew_member_voter and on (instance) curlew_is_leader == 1) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.member }} does not vote, so the cluster keeps fewer copies. Replace, readmit or remove it."
       - alert: CurlewFrequentElections
         expr: max(increase(curlew_elections_total[10m])) > 3
         labels: { severity: warning }
