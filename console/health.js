@@ -5,7 +5,7 @@ import { describeError, getElement, sleep } from "./dom.js";
 import { formatTime } from "./format.js";
 
 /**
- * @typedef {{name: string, peerAddress: string, voter: boolean, role: string | null,
+ * @typedef {{name: string, peerAddress: string, voter: boolean, lost: boolean, role: string | null,
  *   appliedSeq: number | null, ready: boolean}} Member
  * @typedef {{name: string, role: string, leader: string | null, term: number, appliedSeq: number,
  *   ready: boolean, detail: string | null, members: Member[]}} Status

@@ -95,7 +95,7 @@ function createMemberTable(status, scrape) {
     member.name,
     member.role === "leader" ? createElement("b", {}, "leader") : (member.role ?? "–"),
     member.role === null
-      ? createBadge("unreachable", "bad")
+      ? createBadge(member.lost ? "lost" : "unreachable", "bad")
       : member.ready
         ? createBadge("ready", "good")
         : createBadge("not ready", "warning"),

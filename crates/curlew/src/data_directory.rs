@@ -23,8 +23,7 @@ pub fn load_data_directory(path: &Path) -> anyhow::Result<StoredData> {
         ));
     } else if committed_seq < last_seq {
         print_notice(format_args!(
-            "records {} to {last_seq} are included, although the node had not noted whether they committed",
-            committed_seq.next()
+            "the records after seq {committed_seq} are included, although the node had not noted whether they committed"
         ));
     }
     Ok(data)

@@ -28,6 +28,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         options.accept_data_loss,
         "recovery loses every write that only the missing nodes hold; confirm it with --accept-data-loss"
     );
+    ensure!(options.lost.iter().all(|name| !name.is_empty()), "--lost has an empty name");
     let client = options.connection.resolve()?.create_http_client()?;
     let lost_names = options.lost.join(", ");
     client

@@ -1,0 +1,66 @@
+# Cursors across recoveries and rollbacks
+
+## Problem
+
+A cursor of another epoch counted as no cursor. After a recovery, lost nodes that returned as a majority therefore answered `null` for an
+acknowledged row, even to a caller that sent that write's cursor. Sealing stops those nodes at their first contact with the recovery, and
+nothing can stop them earlier. A caller that has seen the recovery, however, carries the evidence itself.
+
+## Three kinds of other epochs
+
+| Option | Result |
+|---|---|
+| Refuse every epoch that the node has not retired | A restore starts another cluster, which has retired nothing. Every client of the old cluster would be refused for good, where it needs a gap notice. Not built. |
+| Put the cluster's id in the cursor | Released Rust clients parse cursors, and released clients build an item's cursor from the epoch. Not built. |
+| Put 24 bits of the cluster's id in the epoch | Chosen. No format changes. Two epochs of a cluster collide once in 2^40, and a restore draws the old tag once in 2^24. |
+
+The tag comes from the cluster's id and not from the current epoch, because the first epoch of an upgraded cluster has none.
+
+The node checks a request on the version that it would read (`route.rs`). A check in the gateway would have been one place too, but a gateway holds calls while it has no node,
+and would have had to repeat the check at each send. Live queries got the node's check without any code.
+
+A check of cursors alone protected no WebSocket client. All three libraries took any `welcome` with another epoch for a recovery, dropped their cursor and failed their
+pending calls, before they sent a request. So `hello` now names the client's epoch, and the gateway refuses the connection.
+
+Wrong guess: an event stream would get the error as an HTTP status. The gateway turns every temporary error into an `unavailable` event, because `EventSource` gives up after a
+status, and that event had the reason `unreachable`. It now has the reason `unknown_epoch`.
+
+The cost: if every node of an epoch is lost before a later recovery hears of it, its clients are refused until they discard their state. A timeout would end that, and would
+bring back the wrong answer.
+
+## Gateways
+
+A gateway used whichever node served. It now remembers the newest epoch that it has followed, and treats a node of an epoch that has not retired it as unavailable.
+That memory is not durable, so a restarted gateway relies on its clients' cursors.
+
+## A branch in every term
+
+A branch used to start only after a restart. A restored, uncommitted tail then shared its branch with the records that had replaced it. Starting one with each term's first record
+needs no knowledge of boots, and has three costs, because an election is far more common than a restart of all nodes:
+
+| Cost | Change |
+|---|---|
+| The state remembered 64 branches, so a cursor got a gap notice after 64 elections. | It remembers 4,096. |
+| Each join's answer carried all ended branches. | It carries only the branch of the request's cursor. |
+| Each WebSocket gets a heartbeat with the new branch, at the moment at which delayed replies are due. | The heartbeat is queued at once, so it precedes later events, but is written with a backlog's priority. Appending it without scheduling any write was rejected, because a reader of the history waits for an empty outbox. The effect on a failover was not measured. |
+
+A cursor without a branch is still accepted, so clients of a382b02 keep resuming, and get no gap notice after a rollback of all disks.
+
+## Serial keys
+
+A restore or a lossy recovery skips 2^32 keys of each table. The recovery's first entry says so itself. A rule of the applier alone would have changed the replay of stored logs, and nodes with
+different checkpoints would have diverged. A restore rewrites the backup's tree of serial keys.
+
+One backup that is restored twice skips to the same keys both times:
+
+| Option | Result |
+|---|---|
+| Count restores in the backup's directory | Backups are copied, and are often read-only. |
+| Skip in proportion to the backup's age | It depends on one machine's clock, and the next key is no longer predictable. |
+| Skip a random number of blocks | Keys have 53 bits, so either collisions are likely or a few restores use them up. |
+| `restore --serial-blocks N` | Chosen. It needs the operator to know of the earlier restore, which the docs state as a limit. |
+
+## Tests that changed
+
+Reproductions of earlier recovery bugs keep their checks. Their operator now passes `--lost`, readmits a returning member, and resolves two recoveries with `--from`.
+One simulator scenario asserted that its random load reached the size limit, which held for one schedule only. It now adds rounds until the load does.
