@@ -10,16 +10,15 @@ use std::time::{Duration, Instant};
 use curlew_gateway::core::{Core, LinkId, Output, WriteResult};
 use curlew_gateway::{GatewayConfig, TokenVerifier, Topology};
 use curlew_protocol::Encoding;
-use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus};
+use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, NodeStatus, Role};
 use curlew_protocol::patch::create_patch;
 use curlew_protocol::watch_link::{
     Binding, EvaluationId, EvaluationUpdate, ResultChange, Round, WatchId, WatchRequest, WatchResponse,
 };
-use curlew_types::{ClusterSecret, Cursor, Epoch, Payload, Seq};
+use curlew_types::{ClusterSecret, Cursor, Epoch, Lineage, Payload, Seq};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use serde_json::json;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -55,13 +54,23 @@ impl Shard {
     }
 
     fn deliver_status(&mut self, seq: Seq) {
-        let node = json!({
-            "name": "n1", "role": "leader", "leader": "n1", "term": 1, "epoch": "1", "appliedSeq": seq,
-            "ready": true, "members": [],
-        });
+        let node = NodeStatus {
+            role: Role::Leader,
+            epoch: Epoch(1),
+            applied_seq: seq,
+            ready: true,
+            ..self.core.get_status(self.now)
+        };
+        let lineage = Lineage { cluster_id: 1, epoch: node.epoch, retired_epochs: Default::default() };
         let time_ms = START_UNIX_TIME_MS + self.now.as_millis() as u64;
-        let status = json!({ "cluster_id": 1, "time_ms": time_ms, "batch_interval_us": 0, "node": node });
-        let status: LinkStatus = serde_json::from_value(status).expect("the status has every required field");
+        let status = LinkStatus {
+            unavailable: None,
+            cluster_id: Some(1),
+            lineage,
+            time_ms,
+            batch_interval_us: 0,
+            node,
+        };
         self.deliver_response(LinkResponse::Status(Box::new(status)));
     }
 
