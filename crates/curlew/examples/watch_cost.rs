@@ -25,7 +25,7 @@ const LINK_COUNT: usize = 16;
 const DURATION_MS: u64 = 10_000;
 const DRIVER_COUNT: u64 = 200_000;
 const JOB_COUNT: u64 = 2 * DRIVER_COUNT;
-const TIMEOUT: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 const APPLICATION: &str = r#"
 import { mutation, query, t, table } from "@curlew/server";
@@ -34,7 +34,9 @@ export const jobs = table(
   { primaryKey: "id", indexes: { byDriver: { fields: ["driver"] } } },
 );
 export const totals = table({ id: t.int(), version: t.int() }, { primaryKey: "id" });
+const access = "public";
 export const assign = mutation({
+  access,
   args: { id: t.int(), driver: t.int(), version: t.int() },
   handler(ctx, { id, driver, version }) {
     ctx.db.upsert(jobs, { id, driver: `driver${driver}`, address: `${id} Harbour Street, second floor`, version });
@@ -42,12 +44,13 @@ export const assign = mutation({
   },
 });
 export const listOwn = query({
+  access,
   handler: (ctx) => ctx.db.scan(jobs, { index: "byDriver", prefix: [ctx.auth.subject], limit: 20 }),
 });
-export const listFirst = query({ handler: (ctx) => ctx.db.scan(jobs, { limit: 10_000 }) });
-export const getTotal = query({ handler: (ctx) => ctx.db.get(totals, 0) });
-export const getOwnTotal = query({ handler: (ctx) => [ctx.auth.subject, ctx.db.get(totals, 0)] });
-export const spin = query({ handler: (ctx) => { while (ctx.auth.subject); } });
+export const listFirst = query({ access, handler: (ctx) => ctx.db.scan(jobs, { limit: 10_000 }) });
+export const getTotal = query({ access, handler: (ctx) => ctx.db.get(totals, 0) });
+export const getOwnTotal = query({ access, handler: (ctx) => [ctx.auth.subject, ctx.db.get(totals, 0)] });
+export const spin = query({ access, handler: (ctx) => { while (ctx.auth.subject); } });
 "#;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]

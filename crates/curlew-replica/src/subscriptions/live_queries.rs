@@ -176,8 +176,7 @@ impl LiveQueries {
         let Some((_, evaluation)) = self.table.get_evaluation(id) else { return };
         evaluation.finish_job(now, run_time);
         self.has_unsent_changes = true;
-        let must_split = job.key.scope == Scope::Shared && reads.get_inputs().is_private;
-        if must_split && !self.table.split_evaluation(id, &mut self.rounds) {
+        if job.must_split(&reads) && !self.table.split_evaluation(id, &mut self.rounds) {
             return;
         }
         let (_, evaluation) = self.table.get_evaluation(id).expect("the evaluation was kept");
@@ -195,6 +194,7 @@ impl LiveQueries {
                     Arc::clone(&job.key.request.auth),
                 )));
             }
+            Outcome::PrivateAndOverdue => return self.retry_in_next_round(now, id),
             Outcome::Inconclusive => return self.schedule_rerun(now + RERUN_INTERVAL, id),
         }
         // Records commit while a query runs, and are matched only against the read sets that are registered.

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use curlew_protocol::watch_link::EvaluationId;
 use curlew_queue::{Caller, FairQueue, QueueItem, Share};
-use curlew_state::Version;
+use curlew_state::{ReadSet, Version};
 use curlew_types::CallResult;
 use parking_lot::Mutex;
 
-use super::evaluation::EvaluationKey;
+use super::evaluation::{EvaluationKey, Scope};
 use super::rounds::{LEVEL_COUNT, RoundStart};
 use crate::{Outbox, Output};
 
@@ -41,6 +41,13 @@ pub(super) struct Job {
     pub confirmed_time_ms: Option<u64>,
     /// The round that waits for this run.
     pub awaiting_round: Option<u64>,
+}
+
+impl Job {
+    /// Returns whether a run with `reads` shows that the evaluation cannot be shared any more.
+    pub fn must_split(&self, reads: &ReadSet) -> bool {
+        self.key.scope == Scope::Shared && reads.get_inputs().is_private
+    }
 }
 
 struct QueuedJob {

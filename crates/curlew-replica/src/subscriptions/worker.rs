@@ -44,6 +44,8 @@ pub(super) enum Outcome {
     UnconfirmedRefusal,
     /// The run says nothing about the query, because the node had no memory for it.
     Inconclusive,
+    /// A shared run read its caller and then passed its lane's limit. The other callers must not wait for its repetition.
+    PrivateAndOverdue,
 }
 
 /// The state machine that runs the jobs of a [`WatchQueue`]. Its input only wakes it.
@@ -117,19 +119,24 @@ impl WatchWorker {
         let result = self.call_function(assignment, time_ms, &tracker);
         let reads = tracker.into_read_set();
         let mut is_volatile = reads.get_inputs().has_read_time;
+        let mut is_overdue = false;
         if let Ok(Err(error)) = &result {
-            let is_overdue = error.system_code() == Some(SystemCode::TimeLimitExceeded);
-            if is_overdue && assignment.get_time_limit().is_some() {
+            let is_timeout = error.system_code() == Some(SystemCode::TimeLimitExceeded);
+            is_overdue = is_timeout && assignment.get_time_limit().is_some();
+            if is_overdue && !job.must_split(&reads) {
                 return None;
             }
             // An error that precedes every read comes from the node, and not from the state.
-            is_volatile |= is_overdue || reads.is_empty();
-            self.failure_log.log_call_failure(time_ms, &job.key.request.name, error);
+            is_volatile |= is_timeout || reads.is_empty();
+            if !is_overdue {
+                self.failure_log.log_call_failure(time_ms, &job.key.request.name, error);
+            }
         }
         let is_time_unconfirmed = reads.get_inputs().has_read_time
             && time_ms > version.time_ms()
             && job.confirmed_time_ms.is_none();
         let outcome = match (result, &job.previous_result) {
+            _ if is_overdue => Outcome::PrivateAndOverdue,
             (Err(error), _) => Outcome::Refused(error),
             (Ok(Err(error)), _) if is_overloaded(&error) => Outcome::Inconclusive,
             (Ok(Err(_)), _) if job.key.scope == Scope::Access && is_time_unconfirmed => {

@@ -49,6 +49,16 @@ fn a_shared_handler_that_reads_its_caller_only_on_a_later_run_is_split() {
 }
 
 #[test]
+fn one_callers_slow_first_run_does_not_delay_the_first_result_of_another() {
+    let mut node = start_node();
+    let watches = ["ann", "bob"].map(|subject| node.start_watch(LINK, subject, "delayAnn", json!({})));
+    node.run_for(30);
+    assert_eq!(watches.map(|watch| node.get_result(watch)), [json!("unknown"), json!(1)]);
+    node.run_for(600);
+    assert_eq!(node.get_result(watches[0]), json!(1));
+}
+
+#[test]
 fn access_is_checked_for_each_watcher_and_ends_with_the_record_that_withdraws_it() {
     let mut node = start_node();
     put_job(&mut node, 1, "ann bob", 1);

@@ -42,6 +42,7 @@ const APPLICATION: &str = r#"
     export const count = query({ access, handler: (ctx) => ctx.db.count(jobs) });
     export const listOwn = query({ access, handler: (ctx) => listIds(ctx, ctx.auth.subject, 1000) });
     export const greet = query({ access, handler: (ctx) => (getSize(ctx, 1) % 2 ? ctx.auth.subject : "everybody") });
+    export const delayAnn = query({ access, handler: (ctx) => (spend(ctx.auth.subject === "ann" ? 400 : 0), 1) });
     export const draw = query({ access, handler: () => crypto.randomUUID() });
     export const readTime = query({ access, handler: (ctx) => ctx.now });
     export const readText = query({ args: { id: t.int() }, access, handler: (ctx, { id }) => "x".repeat(getSize(ctx, id)) });

@@ -13,7 +13,9 @@ use curlew_protocol::watch_link::{
 };
 use curlew_script::{CallContext, Host, Interpreter, LogLevel};
 use curlew_state::{BatchId, Overlay, State, Version};
-use curlew_types::{Arguments, Auth, CallError, CallResult, Dialect, LogIndex, Payload, ProcedureKind, Seq};
+use curlew_types::{
+    Arguments, Auth, CallError, CallResult, Cursor, Dialect, LogIndex, Payload, ProcedureKind, Seq,
+};
 use serde_json::{Value, json};
 
 use crate::tests::router::create_view;
@@ -138,6 +140,9 @@ pub struct Node {
     pub gateways: BTreeMap<LinkId, Gateway>,
     /// The read barriers that the driver has not answered, while it is held.
     pub held_barriers: Option<Vec<u64>>,
+    /// The cursor that new watches carry.
+    pub after: Option<Cursor>,
+    pub has_majority: bool,
     pub subscription_input_count: usize,
     now: Duration,
     index: u64,
@@ -176,6 +181,8 @@ impl Node {
             state: State::new(),
             gateways: [(LINK, Gateway::default())].into(),
             held_barriers: None,
+            after: None,
+            has_majority: true,
             subscription_input_count: 0,
             now: Duration::from_secs(1),
             index: 0,
@@ -272,7 +279,9 @@ impl Node {
                 self.outbox
                     .push(Output::Router(RouterInput::LinkRequests(link, vec![LinkRequest::Watch(request)])));
             }
-            self.send_to_router(RouterInput::Consensus(create_view(self.now)));
+            let mut view = create_view(self.now);
+            view.has_majority = self.has_majority;
+            self.send_to_router(RouterInput::Consensus(view));
             while self.run_due_step() {
                 self.deliver_outputs();
             }
@@ -341,7 +350,7 @@ impl Node {
 
     pub fn start_watch(&mut self, link: LinkId, subject: &str, name: &str, arguments: Value) -> WatchId {
         let (id, arguments) = (WatchId(self.watches.len() as u64), create_arguments(&arguments));
-        let watch = Watch { id, auth: create_auth(subject), name: name.into(), arguments, after: None };
+        let watch = Watch { id, auth: create_auth(subject), name: name.into(), arguments, after: self.after };
         self.watches.push(watch.clone());
         self.send_request(link, WatchRequest::Start(watch));
         id

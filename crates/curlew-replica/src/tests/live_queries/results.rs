@@ -1,7 +1,7 @@
 //! Which writes and events change a result, and which change nothing.
 
 use curlew_protocol::watch_link::{ResultChange, WatchRequest};
-use curlew_types::{CallId, Epoch, LogIndex, SessionId};
+use curlew_types::{CallId, Cursor, Epoch, LogIndex, Position, SessionId};
 use serde_json::json;
 
 use super::node::{LINK, create_auth};
@@ -81,6 +81,37 @@ fn the_first_result_waits_for_what_committed_before_the_request() {
     let old_seq = node.get_version().seq();
     put_job_and_wait(&mut node, 1, "open", 0);
     assert_eq!((node.get_result(watch), node.get_gateway().find_result(watch, old_seq)), (json!(1), None));
+}
+
+#[test]
+fn the_first_result_waits_for_the_requests_cursor_and_needs_no_barrier() {
+    let mut node = start_node();
+    let cursor = node.get_version().cursor();
+    node.after = Some(Cursor { position: Position::end_of(cursor.position.seq.next()), ..cursor });
+    node.held_barriers = Some(Vec::new());
+    let watch = node.watch("ann", "count", json!({}));
+    assert_eq!(node.get_result(watch), json!("unknown"));
+    put_job_and_wait(&mut node, 1, "open", 0);
+    assert_eq!(node.get_result(watch), json!(1));
+}
+
+#[test]
+fn a_node_without_a_majority_starts_no_watch_and_continues_the_others_afterwards() {
+    let mut node = start_node();
+    let started = node.watch("ann", "count", json!({}));
+    node.held_barriers = Some(Vec::new());
+    let waiting = node.watch("bob", "count", json!({}));
+    node.has_majority = false;
+    node.run_for(2_000);
+    node.after = Some(node.get_version().cursor());
+    let late = node.watch("cy", "count", json!({}));
+    node.has_majority = true;
+    put_job_and_wait(&mut node, 1, "open", 0);
+    let refused = json!({ "ended": "unavailable" });
+    assert_eq!(
+        [started, waiting, late].map(|watch| node.get_result(watch)),
+        [json!(1), refused.clone(), refused]
+    );
 }
 
 #[test]
