@@ -38,6 +38,8 @@ pub(super) struct LiveQueries {
     /// The version of the current round, while any watch exists.
     round_version: Option<Version>,
     open_round: Option<OpenRound>,
+    /// The runs that have arrived since the last step.
+    handled_run_count: usize,
     /// Whether a deploy has followed the current round.
     has_deployed: bool,
     /// The evaluations that are valid in the current round, and not in the next.
@@ -61,6 +63,7 @@ impl LiveQueries {
             queue,
             round_version: None,
             open_round: None,
+            handled_run_count: 0,
             has_deployed: false,
             invalidated: Vec::new(),
             admitted: VecDeque::new(),
@@ -167,6 +170,7 @@ impl LiveQueries {
 
     pub fn handle_run(&mut self, now: Duration, run: Run, recent_writes: &RecentWrites, outbox: &mut Outbox) {
         let Run { job, round, time_ms, run_time, reads, outcome, is_volatile } = run;
+        self.handled_run_count += 1;
         if let Some(open) =
             self.open_round.as_mut().filter(|open| Some(open.start.number) == job.awaiting_round)
         {
@@ -279,15 +283,15 @@ impl LiveQueries {
         if let Some(open) = &mut self.open_round {
             open.job_count += jobs.iter().filter(|(job, _)| job.awaiting_round.is_some()).count();
         }
-        if !jobs.is_empty() {
-            self.queue.submit(jobs, outbox);
+        if !jobs.is_empty() || self.handled_run_count > 0 {
+            self.queue.submit(jobs, std::mem::take(&mut self.handled_run_count), outbox);
         }
     }
 
     /// Returns when the links are next to be brought up to date.
     fn get_next_send(&self) -> Option<Duration> {
         match &self.open_round {
-            Some(OpenRound { job_count: 0, .. }) if !self.rounds.has_due_evaluations() => {
+            Some(OpenRound { job_count: 0, .. }) if self.rounds.find_due_level() != Some(0) => {
                 Some(Duration::ZERO)
             }
             Some(open) => Some(open.start.started_at + ROUND_INTERVAL),
@@ -320,7 +324,8 @@ impl LiveQueries {
         if self.table.get_counts().watch_count == 0 {
             self.release_versions();
         }
-        if self.has_startable_watch() || self.rounds.has_due_evaluations() || !self.abandoned.is_empty() {
+        if self.has_startable_watch() || self.rounds.find_due_level().is_some() || !self.abandoned.is_empty()
+        {
             return Some(now);
         }
         let next_timer_at = self.timers.peek().map(|&Reverse((due_at, _))| due_at);

@@ -25,6 +25,9 @@ const LANE_COUNT: usize = LANE_TIME_LIMITS.len();
 pub const MIN_WATCH_WORKER_COUNT: usize = LANE_COUNT;
 /// The waiting jobs of the first lane for each of its running ones, past which waking another worker pays.
 const JOBS_PER_WORKER: usize = 16;
+/// No job starts while this many runs wait for the subscription machine. A backlog so stays in the fair queues, and not
+/// in that machine's mailbox, where every other result would wait behind it.
+const MAX_UNHANDLED_RUNS: usize = 128;
 
 /// Returns the lane whose limit is at least twice `run_time`.
 pub(super) fn choose_lane(run_time: Duration) -> usize {
@@ -95,6 +98,7 @@ struct QueueState {
     worker_count: usize,
     lanes: [FairQueue<QueuedJob>; LANE_COUNT],
     running_counts: [usize; LANE_COUNT],
+    unhandled_run_count: usize,
     /// The last round of each level, while it is recent. Level 0 always has one while any job waits.
     rounds: [Option<(RoundStart, Version)>; LEVEL_COUNT],
 }
@@ -124,16 +128,18 @@ impl WatchQueue {
         (state.lanes, state.rounds) = Default::default();
     }
 
-    /// Queues each job in its lane.
-    pub(super) fn submit(&self, jobs: Vec<(Arc<Job>, usize)>, outbox: &mut Outbox) {
+    /// Queues each job in its lane. The machine has handled `handled_run_count` runs since the last call.
+    pub(super) fn submit(&self, jobs: Vec<(Arc<Job>, usize)>, handled_run_count: usize, outbox: &mut Outbox) {
         let state = &mut *self.0.lock();
+        let needs_worker = !jobs.is_empty() || state.unhandled_run_count >= MAX_UNHANDLED_RUNS;
+        state.unhandled_run_count -= handled_run_count;
         for (job, lane) in jobs {
             let request = &job.key.request;
             let (share, caller) =
                 (Share::Calls(Arc::clone(&request.name)), request.auth.get_caller().clone());
             state.lanes[lane].push_back(QueuedJob { job: Arc::downgrade(&job), share, caller });
         }
-        if state.find_open_lane().is_some() {
+        if needs_worker && state.find_open_lane().is_some() {
             outbox.push(Output::WatchWorker);
         }
     }
@@ -166,6 +172,8 @@ impl WatchQueue {
         state.lanes[lane].charge(&queued, run_time);
         if is_overdue {
             state.lanes[lane + 1].push_back(queued);
+        } else {
+            state.unhandled_run_count += 1;
         }
     }
 }
@@ -173,6 +181,9 @@ impl WatchQueue {
 impl QueueState {
     /// Returns the slowest lane that has a job and may start it.
     fn find_open_lane(&self) -> Option<usize> {
+        if self.unhandled_run_count >= MAX_UNHANDLED_RUNS {
+            return None;
+        }
         let has_free_worker = |&lane: &usize| {
             self.running_counts[lane..].iter().sum::<usize>()
                 < self.worker_count * (LANE_COUNT - lane) / LANE_COUNT

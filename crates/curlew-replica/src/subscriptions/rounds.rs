@@ -43,13 +43,13 @@ struct Level {
     last_round: Option<RoundStart>,
     /// The evaluations that wait for its next round.
     waiting: Vec<EvaluationId>,
+    /// Those whose round has started, and which have no job yet.
+    due: VecDeque<EvaluationId>,
 }
 
 #[derive(Default)]
 pub(super) struct Rounds {
     levels: [Level; LEVEL_COUNT],
-    /// The evaluations whose round has started, and which have no job yet.
-    due: VecDeque<EvaluationId>,
 }
 
 impl Rounds {
@@ -63,14 +63,14 @@ impl Rounds {
 
     /// Schedules the first run of an evaluation, in the current round.
     pub fn schedule_first_run(&mut self, id: EvaluationId) {
-        self.due.push_back(id);
+        self.levels[0].due.push_back(id);
     }
 
     /// Schedules a run in a round of `level` after the round `after_number`.
     pub fn schedule_run(&mut self, now: Duration, id: EvaluationId, level: usize, after_number: u64) {
-        let Level { last_round, waiting } = &mut self.levels[level];
+        let Level { last_round, waiting, due } = &mut self.levels[level];
         if last_round.is_some_and(|round| round.number > after_number && round.is_recent(now, level)) {
-            self.due.push_back(id);
+            due.push_back(id);
         } else {
             waiting.push(id);
         }
@@ -94,18 +94,19 @@ impl Rounds {
         let round = RoundStart { number: self.get_next_number(), cursor, started_at: now };
         let round_level =
             self.list_waiting_levels().rfind(|&level| self.get_period_end(level) <= now).unwrap_or(0);
-        for level in self.levels[..=round_level].iter_mut().rev() {
+        for level in &mut self.levels[..=round_level] {
             level.last_round = Some(round);
-            std::mem::take(&mut level.waiting).into_iter().rev().for_each(|id| self.due.push_front(id));
+            level.due.extend(std::mem::take(&mut level.waiting));
         }
         (round, round_level)
     }
 
-    pub fn has_due_evaluations(&self) -> bool {
-        !self.due.is_empty()
+    /// Returns the lowest level with an evaluation that needs a job.
+    pub fn find_due_level(&self) -> Option<usize> {
+        self.levels.iter().position(|level| !level.due.is_empty())
     }
 
     pub fn pop_due_evaluation(&mut self) -> Option<EvaluationId> {
-        self.due.pop_front()
+        self.levels[self.find_due_level()?].due.pop_front()
     }
 }

@@ -21,8 +21,10 @@ use crate::call::find_procedure;
 use crate::{LinkId, Outbox};
 
 /// The memory of a watch besides its request's texts, and of an evaluation besides its result and its reads.
-const WATCH_OVERHEAD_BYTES: usize = 768;
+const WATCH_OVERHEAD_BYTES: usize = 1024;
 const EVALUATION_OVERHEAD_BYTES: usize = 1024;
+/// A charge is rounded up to this, so that most reruns leave it unchanged.
+const CHARGE_UNIT_BYTES: usize = 512;
 /// The error that ends a watch loses its data beyond this size, since no window bounds it.
 const MAX_ERROR_BYTES: usize = 2048;
 
@@ -270,11 +272,13 @@ impl WatchTable {
             + self.entries[&id].evaluation.get_size_bytes()
             + reads.get_size_bytes();
         self.index.insert(id, reads);
-        self.charge_evaluation(id, size_bytes);
+        self.charge_evaluation(id, size_bytes.next_multiple_of(CHARGE_UNIT_BYTES));
     }
 
     fn charge_evaluation(&mut self, id: EvaluationId, size_bytes: usize) {
-        while let Some(entry) = self.entries.get_mut(&id) {
+        while let Some(entry) = self.entries.get_mut(&id)
+            && (entry.payer.is_none() || entry.size_bytes != size_bytes)
+        {
             let payer = entry.payer.or(entry.watches.first().copied()).expect("an evaluation has a watch");
             let old_bytes = entry.payer.map_or(0, |_| entry.size_bytes);
             match self.budget.replace_bytes(&self.watchers[&payer].request.auth, old_bytes, size_bytes) {
