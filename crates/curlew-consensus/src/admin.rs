@@ -10,7 +10,8 @@ use crate::api::Output;
 use crate::bootstrap::check_initialization;
 use crate::context::Context;
 use crate::error::AdminError;
-use crate::message::{AdminResult, Body, ChangeRequest, Command, MemberChange};
+use crate::membership::RaftId;
+use crate::message::{AdminResult, Body, BootId, ChangeRequest, Command, MemberChange};
 use crate::node::Node;
 use crate::peers::Reports;
 use crate::recovery::{ProbeRound, Recovery};
@@ -37,8 +38,10 @@ struct Operation {
     retry_at: Duration,
     /// It is in `run_time`, so a pause of this node makes no member count as silent.
     answer_deadline: Duration,
-    /// `init` or `member readmit` has asked a node to act, or `init` has seen a cluster that is forming.
+    /// `init` has asked a node to act, or has seen a cluster that is forming.
     is_started: bool,
+    /// The boot and the Raft id of the node that `member readmit` first asked.
+    first_addressee: Option<(BootId, RaftId)>,
     request: Request,
 }
 
@@ -70,8 +73,15 @@ impl Operations {
         } else {
             let (started_at, retry_at, is_started) = (context.now, context.now, false);
             let answer_deadline = context.run_time + ANSWER_TIMEOUT;
-            let operation =
-                Operation { caller_id, started_at, retry_at, answer_deadline, is_started, request };
+            let operation = Operation {
+                caller_id,
+                started_at,
+                retry_at,
+                answer_deadline,
+                is_started,
+                first_addressee: None,
+                request,
+            };
             self.pending.insert(context.rng.random(), operation);
             return context.probe_now();
         };
@@ -80,6 +90,15 @@ impl Operations {
 
     pub fn finish_operation(&mut self, context: &mut Context, request_id: u64, result: AdminResult) {
         if let Some(operation) = self.pending.remove(&request_id) {
+            // A node that has restarted or rejoined may refuse a repetition of the request that it has carried out.
+            let is_unchanged = (context.peers.get_reports_since(Duration::ZERO))
+                .any(|(_, report)| operation.first_addressee == Some((report.boot_id, report.id)));
+            let result = result.map_err(|error| match operation.request {
+                Request::Readmit(name) if name != context.config.name && !is_unchanged => {
+                    AdminError::RecoveryInterrupted(name)
+                }
+                _ => error,
+            });
             context.outputs.push_back(Output::AdminResult { id: operation.caller_id, result });
         }
     }
@@ -136,6 +155,8 @@ impl Operation {
                 }
                 Err(error) => return Err(error),
             },
+            // Like a peer's report, this node's own shows a new epoch only once that is durable.
+            Request::Recover(_) if !node.writes.is_identity_durable() => {}
             Request::Recover(recovery) => {
                 let round = ProbeRound::new(&reports, &node.context.peers);
                 let Some(commands) = recovery.advance(request_id, &round, is_overdue)? else {
@@ -147,10 +168,10 @@ impl Operation {
             }
             Request::Readmit(name) if reports.contains_key(name) => {
                 send_command(&mut node.context, &reports, name, Command::Readmit { request_id });
-                self.is_started = true;
+                self.first_addressee.get_or_insert((reports[name].boot_id, reports[name].id));
             }
             Request::Readmit(name) => match newest.members.contains_key(name) {
-                _ if self.is_started || !is_overdue => {}
+                _ if self.first_addressee.is_some() || !is_overdue => {}
                 true => return Err(AdminError::MemberSilent(name.clone())),
                 false => return Err(AdminError::UnknownMember(name.clone())),
             },

@@ -103,7 +103,7 @@ pub enum AdminError {
     /// `recover` found another run of itself.
     #[error("another `curlew recover` is running on {0}")]
     RecoveryRunning(NodeName),
-    /// `recover` stopped after it had sealed members.
+    /// `recover` or `member readmit` stopped after it may have changed members.
     #[error(
         "another command or a fault changed {0} during the recovery; members may be sealed, so repeat the command"
     )]

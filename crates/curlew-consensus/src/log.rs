@@ -123,7 +123,7 @@ impl Log {
     }
 
     /// Returns how many records of this log, which ends in the history of `own`, the history of `other` lacks. It is
-    /// `None` if compaction has removed the entries that would show it.
+    /// `None` if the retained entries do not show it.
     pub fn count_records_outside(
         &self,
         own: &Membership,
@@ -141,6 +141,11 @@ impl Log {
         let is_shared =
             |index: &u64| self.get_position(*index).is_none_or(|own| own.term <= other_fork.last.term);
         let shared_index = (0..=shared.last.index).rfind(is_shared)?;
+        // Only an entry of the same term proves that such a leader kept the entries before it.
+        let witness = self.get_position(shared_index.max(self.get_base().index))?;
+        if own_fork.last.term > other_fork.last.term && witness.term != other_fork.last.term {
+            return None;
+        }
         if shared_index < self.get_evicted_index() {
             return last_seq?.checked_sub(shared.last_seq.filter(|_| shared_index == shared.last.index)?);
         }

@@ -61,9 +61,14 @@ fn is_listed(Node { context, .. }: &Node) -> bool {
     context.peers.get_newest().members.contains_key(&context.config.name)
 }
 
-fn is_removed(Node { context, trust, .. }: &Node) -> bool {
-    let removed_names = &context.peers.get_newest().removed_names;
-    !trust.get_condition().has_valid_id() && removed_names.contains(&context.config.name)
+fn is_removed(node: &Node) -> bool {
+    let (name, removed_names) = (&node.context.config.name, &node.context.peers.get_newest().removed_names);
+    // A recovery may have lost the removal.
+    let is_restored = || {
+        node.seal.is_sealed()
+            && find_serving_membership(node).is_some_and(|serving| serving.members.contains_key(name))
+    };
+    !node.trust.get_condition().has_valid_id() && removed_names.contains(name) && !is_restored()
 }
 
 /// Returns the seal, unless this node is already entering its successor.

@@ -124,6 +124,56 @@ fn missing_records_are_counted_after_compaction() {
 }
 
 #[test]
+fn missing_records_are_not_counted_once_compaction_hides_replaced_entries() {
+    let (mut cluster, [recovered, a, b]) = start_cluster();
+    cluster.isolate(&[recovered]);
+    for _ in 0..10 {
+        cluster.propose(recovered).unwrap();
+    }
+    recover_on(&mut cluster, recovered);
+    commit_on(&mut cluster, &[a, b], 10);
+    compact_everywhere(&mut cluster);
+    commit_on(&mut cluster, &[a, b], 1);
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[a, b]);
+    assert_eq!(readmit_member(&mut cluster, recovered, a).unwrap().missing_record_count, None);
+}
+
+#[test]
+fn member_whose_removal_the_recovery_lost_is_sealed_and_can_be_readmitted() {
+    let (mut cluster, [recovered, a, b]) = recover_beside_majority();
+    assert_eq!(remove_member(&mut cluster, a, recovered), Ok(()));
+    assert_eq!(remove_member(&mut cluster, a, b), Ok(()));
+    cluster.wait_until("the node knows of its removal", |cluster| cluster.get_status(b).is_removed);
+    check_recovery_is_final(&mut cluster, recovered, &[a, b], 0);
+}
+
+#[test]
+fn readmission_that_took_effect_is_not_reported_as_refused() {
+    let (mut cluster, [_, a, b]) = recover_beside_majority();
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[a, b]);
+    cluster.nodes[a].sync_latency = milliseconds(10);
+    let id = cluster.start_admin(b, |consensus, now, id| consensus.readmit_member(now, id, get_name(a)));
+    cluster.wait_until("the node has its permission", |cluster| list_sealed(cluster) == [b]);
+    cluster.isolate(&[b]);
+    cluster.wait_until("the node has rejoined", |cluster| cluster.is_ready(a));
+    cluster.restart(a);
+    cluster.heal();
+    assert_eq!(cluster.wait_for_admin(id), Err(AdminError::RecoveryInterrupted(get_name(a))));
+}
+
+#[test]
+fn acknowledged_recovery_survives_a_crash_of_its_node() {
+    let (mut cluster, [a, b, recovered]) = start_cluster();
+    cluster.isolate(&[recovered]);
+    (cluster.accepts_data_loss, cluster.nodes[recovered].sync_latency) = (true, milliseconds(300));
+    assert_eq!(run_recovery(&mut cluster, recovered, &[a, b]), Ok(()));
+    cluster.restart(recovered);
+    cluster.wait_until("the new epoch is ready", |cluster| cluster.is_ready(recovered));
+}
+
+#[test]
 fn seal_is_passed_on_and_survives_restarts_without_the_recovered_side() {
     let (mut cluster, [recovered, old_side @ ..]) = recover_beside_majority::<5>();
     cluster.blocked_links.retain(|&(from, to)| from != old_side[3] && to != old_side[3]);
