@@ -81,6 +81,8 @@ pub(crate) struct Config {
     pub has_faults_during_init: bool,
     /// Whether the operator takes a backup under load, and later restores it.
     pub has_restore: bool,
+    /// Whether the cluster is split after the load, and the operator recovers a side of it.
+    pub has_split: bool,
     pub max_fault_gap_ms: u64,
     pub load_duration: Duration,
 }
@@ -143,6 +145,7 @@ impl Config {
             load_duration: random.draw_millis(2000, 7000),
             min_connection_surplus: random.draw_item(&[0, 32]),
             has_restore: false,
+            has_split: false,
             has_hot_rooms: false,
             link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             answer_discard_probability: 0.0,
@@ -157,6 +160,7 @@ impl Config {
         }
         config.has_hot_rooms = random.random_bool(0.5);
         config.has_restore = random.random_bool(0.1);
+        config.has_split = random.random_bool(0.25);
         // The runs with the smallest buffers also have congested links.
         if config.room_buffer_bytes < 1 << 10 {
             (config.link_window_bytes, config.answer_discard_probability) = (1 << 10, 0.03);

@@ -111,6 +111,10 @@ impl World {
             self.check_progress_of_majority();
             self.check_progress();
         }
+        if self.config.has_split && self.faults.members.len() >= 2 && !self.faults.has_damage() {
+            self.recover_from_split();
+            self.check_progress();
+        }
         if let Some(backup) = backup {
             self.restore_under_load(&backup);
             self.check_progress();
@@ -118,7 +122,7 @@ impl World {
     }
 
     /// Injects faults for `duration`, and then stops the load even if an operator's command is still running.
-    fn disturb_load_for(&mut self, duration: Duration) {
+    pub fn disturb_load_for(&mut self, duration: Duration) {
         self.inject_faults_until(self.now + duration);
         self.schedule_after(duration, |world| world.clients.is_load_running = false);
     }
@@ -175,6 +179,7 @@ impl World {
         self.wait_for_outcome(client, gateway, Mutation::Post { zones: vec![0, 1, 2], padding_bytes: 0 });
         let target = self.clients.http[client].floor.0.expect("the mutation was acknowledged");
         self.checker.check_nothing_is_lost(target.epoch);
+        self.check_held_records();
 
         self.wait_until("the deploy in progress has ended", |world| !world.checker.has_staged_deploy());
         self.wait_until("every task that was due has run", |world| {
@@ -197,6 +202,7 @@ impl World {
                     .is_some_and(|cursor| cursor.epoch == target.epoch && cursor.position >= target.position)
             });
             self.check_state(host);
+            self.check_kept_states(host);
         }
         let peak_sizes = self.checker.measure_peak_sizes();
         self.wait_until("every member's log and checkpoints are within their bounds", |world| {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use curlew_state::CallOrigin;
 use curlew_types::limits::SESSION_RETENTION_MS;
-use curlew_types::{CallId, CallResult, Cursor, ErrorOutcome, Seq, SystemCode};
+use curlew_types::{CallId, CallResult, Cursor, Epoch, ErrorOutcome, Seq, SystemCode};
 
 use super::Checker;
 use super::history::decode_value;
@@ -24,6 +24,8 @@ struct Call {
     is_finished: bool,
     /// Whether later calls of its session may run without it, after which it is skipped or has expired.
     is_skippable: bool,
+    /// The epoch of the newest cursor that its session had seen when it was made.
+    seen_epoch: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -37,7 +39,14 @@ impl CallTable {
     pub fn add_call(&mut self, mutation: Mutation) -> CallIndex {
         // The leader runs a session's next call as soon as it has refused this one.
         let is_skippable = mutation.get_refusal_code().is_some();
-        self.calls.push(Call { mutation, id: None, live_attempt_count: 0, is_finished: false, is_skippable });
+        self.calls.push(Call {
+            mutation,
+            id: None,
+            live_attempt_count: 0,
+            is_finished: false,
+            is_skippable,
+            seen_epoch: None,
+        });
         self.calls.len() - 1
     }
 
@@ -53,6 +62,10 @@ impl CallTable {
 
     pub fn begin_attempt(&mut self, call: CallIndex) {
         self.calls[call].live_attempt_count += 1;
+    }
+
+    pub fn set_floor(&mut self, call: CallIndex, floor: ReadFloor) {
+        self.calls[call].seen_epoch = floor.0.map(|cursor| cursor.epoch);
     }
 
     pub fn allow_skipping(&mut self, call: CallIndex) {
@@ -103,6 +116,11 @@ impl Checker {
         self.calls.calls[call].is_finished = true;
         if let Some(cursor) = cursor {
             let (history, seq) = (self.get_history(cursor.epoch), cursor.position.seq);
+            let seen_epoch = self.calls.calls[call].seen_epoch.unwrap_or(cursor.epoch);
+            assert!(
+                self.includes_epoch(cursor.epoch, seen_epoch),
+                "call {call} ran at {cursor}, although its session had seen the unretired epoch {seen_epoch}"
+            );
             let committed_seq = history.call_seqs.get(&call);
             assert_eq!(committed_seq, Some(&seq), "P1: call {call} was acknowledged with another record");
             let normalize =
@@ -141,6 +159,7 @@ impl Checker {
             Some(SystemCode::Unavailable | SystemCode::Overloaded | SystemCode::TokenExpired) => true,
             _ if is_expected_refusal => true,
             Some(SystemCode::UnknownProcedure) => self.is_loss_accepted,
+            Some(SystemCode::UnknownEpoch) => self.has_lost_members(),
             _ => false,
         };
         self.coverage.record_if(is_expected_refusal, Path::InvalidCallRefused);
@@ -176,6 +195,7 @@ impl Checker {
                 let is_justified = match error.system_code() {
                     Some(SystemCode::UnknownProcedure | SystemCode::UnknownRoom) => self.is_loss_accepted,
                     Some(SystemCode::TimeLimitExceeded | SystemCode::TokenExpired) => true,
+                    Some(SystemCode::UnknownEpoch) => self.has_lost_members(),
                     _ => error.http_status() == 429 || error.http_status() >= 500,
                 };
                 return assert!(is_justified, "a read failed: {error}");
@@ -185,10 +205,7 @@ impl Checker {
         };
         let cursor = cursor.expect("a read has a cursor");
         if let ReadFloor(Some(floor)) = floor {
-            assert!(
-                self.rank_cursor(cursor) >= self.rank_cursor(floor),
-                "P2: a read at {cursor} misses {floor}"
-            );
+            self.check_floor(floor, cursor);
         }
         let expected = self.get_history(cursor.epoch).get_record(cursor.position.seq).rows.read_state();
         assert!(

@@ -1,4 +1,4 @@
-//! Checks the promises while a run goes on, against the one committed order.
+//! Checks the promises while a run goes on, against each epoch's committed order.
 //!
 //! An entry counts as committed once any node's driver hands it to its applier. That precedes
 //! whatever a client can see of it, so each reply and event is checked when it arrives. A committed
@@ -6,10 +6,14 @@
 
 mod access;
 mod calls;
+mod commands;
+mod directories;
+mod epochs;
 mod history;
 mod live_list;
 mod model;
 mod monitor;
+mod recovery;
 mod restore;
 mod size_limit;
 mod steadiness;
@@ -19,14 +23,17 @@ mod waiting_tasks;
 
 use std::collections::BTreeMap;
 
-use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload};
+use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload, Status};
 use curlew_state::{StateConfig, Version};
-use curlew_types::{Cursor, Epoch, LogIndex, Position, Seq, Term};
+use curlew_types::{Cursor, Epoch, LogIndex, Seq, Term};
 
 use self::calls::CallTable;
 pub(crate) use self::calls::{CallIndex, ReadFloor};
+pub(crate) use self::epochs::EpochSource;
+use self::epochs::{EpochRecord, measure_common_prefix};
 use self::history::History;
 pub(crate) use self::live_list::DEPLOY_ROOM;
+use self::recovery::RecoveryCheck;
 pub(crate) use self::restore::BackupPosition;
 pub(crate) use self::streams::StreamCheck;
 pub(crate) use self::task_starts::TaskStarts;
@@ -55,13 +62,16 @@ pub(crate) struct Checker {
     pub coverage: Coverage,
     /// Whether a fault has happened that the cluster survives by starting a new epoch.
     pub may_change_epoch: bool,
-    /// Whether a majority of the disks was destroyed, so that committed records may be lost.
+    /// Whether members or their disks were lost, so that a new epoch may lack records that only they held.
     pub is_loss_accepted: bool,
     /// The end of the record that committed last.
     pub newest_cursor: Option<Cursor>,
     /// The empty history, then one for each epoch and for each branch that a forced recovery made.
     histories: Vec<History>,
-    epochs: BTreeMap<Epoch, usize>,
+    epochs: BTreeMap<Epoch, EpochRecord>,
+    /// Each value that `newest_cursor` has had.
+    commit_order: Vec<Cursor>,
+    recovery: RecoveryCheck,
     /// The history that each entry first committed in, and the entry before it.
     entries: BTreeMap<EntryId, (usize, EntryId)>,
     /// The backup from which a node may found a cluster.
@@ -84,6 +94,8 @@ impl Checker {
                 config.speculation.is_some_and(|config| config.max_slow_trial_count == 0),
             )],
             epochs: BTreeMap::new(),
+            commit_order: Vec::new(),
+            recovery: RecoveryCheck::default(),
             entries: BTreeMap::from([(EntryId::default(), (0, EntryId::default()))]),
             restored_backup: None,
             restored_history_index: 0,
@@ -92,33 +104,14 @@ impl Checker {
         }
     }
 
-    fn get_history(&self, epoch: Epoch) -> &History {
-        let index =
-            self.epochs.get(&epoch).unwrap_or_else(|| panic!("a client saw the unknown epoch {epoch}"));
-        &self.histories[*index]
-    }
-
-    pub fn count_epochs(&self) -> usize {
-        self.epochs.len()
-    }
-
-    pub fn has_later_epoch(&self, epoch: Epoch) -> bool {
-        self.epochs.values().max() > self.epochs.get(&epoch)
-    }
-
     #[cfg(test)]
     pub fn get_last_seq(&self, epoch: Epoch) -> Seq {
         self.get_history(epoch).get_last_seq()
     }
 
-    /// Orders cursors across epochs.
-    fn rank_cursor(&self, cursor: Cursor) -> (Option<&usize>, Position) {
-        (self.epochs.get(&cursor.epoch), cursor.position)
-    }
-
-    /// Raises `floor` to `cursor`.
-    pub fn raise_floor(&self, floor: &mut ReadFloor, cursor: Option<Cursor>) {
-        floor.0 = floor.0.into_iter().chain(cursor).max_by_key(|cursor| self.rank_cursor(*cursor));
+    fn set_newest_cursor(&mut self, cursor: Cursor) {
+        self.newest_cursor = Some(cursor);
+        self.commit_order.push(cursor);
     }
 
     fn get_entry(&self, id: EntryId) -> &(CommittedEntry, Version) {
@@ -135,10 +128,12 @@ impl Checker {
         format!("entry {} of term {}, through {}{members}", id.index, id.term, version.cursor())
     }
 
-    /// Notes that `host` commits `entry` after `last`, and advances `last`. Returns whether it is the first to.
+    /// Notes that `host`, which has `status`, commits `entry` after `last`, and advances `last`. Returns whether it is
+    /// the first to.
     pub fn record_entry(
         &mut self,
         host: HostId,
+        status: &Status,
         last: &mut EntryId,
         entry: &CommittedEntry,
         time_ms: u64,
@@ -148,25 +143,28 @@ impl Checker {
         let id = EntryId { epoch, index: entry.index, term: entry.term };
         let parent = std::mem::replace(last, id);
         let entry = &decompress_entry(entry);
+        // A recovery commits the rest of its log too, whatever the old epoch's leader makes of those entries.
+        let is_of_own_epoch = status.membership.get_epoch() == epoch;
         if let Some((_, expected_parent)) = self.entries.get(&id) {
             let is_same = parent == *expected_parent && *entry == self.get_entry(id).0;
             assert!(is_same, "P2: n{host} commits {id:?} with other contents, or after another entry");
+            if is_of_own_epoch && status.has_majority {
+                self.confirm_entry(host, id);
+            }
             return false;
         }
         let (mut history_index, _) = self.entries[&parent];
         let entry_count = self.histories[history_index].count_entries_through(parent.index);
-        let is_conflict = self.histories[history_index].entries.len() > entry_count;
+        if epoch != parent.epoch || self.histories[history_index].entries.len() > entry_count {
+            history_index = self.branch_history(history_index, entry_count);
+        }
         if epoch != parent.epoch {
             assert!(
                 self.may_change_epoch || self.epochs.is_empty(),
                 "n{host} starts the epoch {epoch} without cause"
             );
             self.coverage.record_if(!self.epochs.is_empty(), Path::EpochChanged);
-            history_index = self.branch_history(history_index, entry_count);
-            self.epochs.insert(epoch, history_index);
-        } else if is_conflict {
-            assert!(self.is_loss_accepted, "P1: n{host} commits {id:?} in place of another committed entry");
-            history_index = self.branch_history(history_index, entry_count);
+            self.add_epoch(epoch, history_index, entry.membership.as_ref());
         }
         let history = &mut self.histories[history_index];
         let previous_seq = history.get_last_seq();
@@ -179,11 +177,40 @@ impl Checker {
                 lead_ms <= MAX_CLOCK_ERROR_MS + 2,
                 "P4: cluster time is {lead_ms} ms ahead of the true time"
             );
-            if self.epochs[&epoch] == history_index {
-                self.newest_cursor = Some(Cursor::end_of(epoch, history.get_last_seq()));
-            }
+        }
+        if is_of_own_epoch {
+            self.confirm_entry(host, id);
         }
         true
+    }
+
+    /// Notes that a quorum of its epoch has committed the entry `id`, which no entry of that epoch may then replace.
+    fn confirm_entry(&mut self, host: HostId, id: EntryId) {
+        let record = self.epochs.get_mut(&id.epoch).expect("the epoch has started");
+        let (history_index, _) = self.entries[&id];
+        let (history, current) = (&self.histories[history_index], &self.histories[record.history_index]);
+        let entry_count = history.count_entries_through(id.index);
+        let is_shared = |count: usize| {
+            count == 0
+                || current.entries.get(count - 1).is_some_and(|own| own.0 == history.entries[count - 1].0)
+        };
+        if history_index != record.history_index && !is_shared(entry_count) {
+            assert!(
+                entry_count > record.confirmed_entry_count && is_shared(record.confirmed_entry_count),
+                "P1: n{host} commits {id:?} in place of another committed entry"
+            );
+            record.history_index = history_index;
+        }
+        if entry_count > record.confirmed_entry_count {
+            let (entry, version) = &history.entries[entry_count - 1];
+            record.confirmed_entry_count = entry_count;
+            record.is_formed |= entry.membership.as_ref().is_some_and(|membership| !membership.is_forming());
+            if matches!(entry.payload, EntryPayload::Data(_)) {
+                let cursor = Cursor::end_of(id.epoch, version.seq());
+                self.coverage.record_if(self.has_unretired_epoch(id.epoch), Path::CommitBesideNewEpoch);
+                self.set_newest_cursor(cursor);
+            }
+        }
     }
 
     /// Adds a history that holds the first `entry_count` entries of another.
@@ -213,13 +240,7 @@ impl Checker {
     /// Checks that the final `epoch` holds every record that ever committed, or since a restore.
     pub fn check_nothing_is_lost(&mut self, epoch: Epoch) {
         let last = self.get_history(epoch);
-        let is_prefix = |history: &History| {
-            let mut kept = last.records.iter();
-            history.records.iter().all(|record| {
-                kept.next()
-                    .is_some_and(|kept| (&kept.origin, kept.time_ms) == (&record.origin, record.time_ms))
-            })
-        };
+        let is_prefix = |history: &History| measure_common_prefix(history, last) == history.records.len();
         let is_complete = self.histories[self.restored_history_index..].iter().all(is_prefix);
         assert!(
             is_complete || self.is_loss_accepted,
@@ -233,9 +254,9 @@ impl Checker {
         self.get_history(epoch).model.find_next_task(|_| true).map(|(_, run_at_ms)| run_at_ms)
     }
 
-    /// Returns whether a deploy is in progress in the newest epoch.
+    /// Returns whether a deploy is in progress in the epoch that committed last.
     pub fn has_staged_deploy(&self) -> bool {
-        self.histories.last().is_some_and(|history| history.model.has_staged_deploy())
+        self.newest_cursor.is_some_and(|cursor| self.get_history(cursor.epoch).model.has_staged_deploy())
     }
 
     /// Returns the history and the number of its entries that give the state with `hash`, which ends with record `seq`.

@@ -50,7 +50,7 @@ impl Checker {
 
     /// Returns whether `epoch` is known, and no restore has replaced its cluster.
     pub fn is_of_current_cluster(&self, epoch: Epoch) -> bool {
-        self.epochs.get(&epoch).is_some_and(|&index| index >= self.restored_history_index)
+        self.epochs.get(&epoch).is_some_and(|record| record.cluster_order == self.restored_history_index)
     }
 
     /// Starts a history if `id`, at which a node has loaded its state, is the founding entry of a new restore.
@@ -63,9 +63,10 @@ impl Checker {
         let payload = EntryPayload::Epoch(id.epoch);
         let entry = CommittedEntry { index: id.index, term: id.term, payload, membership: None };
         history.append_entry(&entry, self.state_config, &self.calls, &mut self.coverage);
-        self.newest_cursor = Some(Cursor::end_of(id.epoch, history.get_last_seq()));
+        let cursor = Cursor::end_of(id.epoch, history.get_last_seq());
+        self.set_newest_cursor(cursor);
         self.restored_history_index = index;
-        self.epochs.insert(id.epoch, index);
+        self.add_epoch(id.epoch, index, None);
         self.entries.insert(id, (index, EntryId::default()));
         self.coverage.record(Path::BackupRestored);
     }

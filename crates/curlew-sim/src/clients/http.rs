@@ -102,7 +102,14 @@ impl World {
             let Output::CallReply { result, cursor, .. } = response else {
                 unreachable!("it answers a call")
             };
-            world.checker.check_read(floor, Some(&result), cursor);
+            let is_unknown = result
+                .as_ref()
+                .is_err_and(|error| error.system_code() == Some(curlew_types::SystemCode::UnknownEpoch));
+            world.checker.coverage.record_if(is_unknown, Path::UnknownEpochRefused);
+            match after {
+                Some(_) => world.checker.check_read(floor, Some(&result), cursor),
+                None => world.checker.check_fresh_read(floor, Some(&result), cursor),
+            }
         };
         let start = move |core: &mut Core, now| core.start_call(now, call);
         self.send_with_timeout((host, gateway), Duration::from_secs(1), start, check, |_, _| {});

@@ -132,7 +132,7 @@ impl World {
         let (listener, checker) = (&mut self.clients.listeners[index], &mut self.checker);
         match (get_field("event: ").unwrap_or_default(), cursor, &mut listener.stream) {
             ("joined", Some(cursor), None) => {
-                checker.check_read(listener.floor, None, Some(cursor));
+                checker.check_fresh_read(listener.floor, None, Some(cursor));
                 listener.stream = Some(StreamCheck::new(listener.rooms.clone(), cursor));
             }
             ("joined" | "heartbeat", Some(cursor), Some(stream)) => stream.check_cursor(checker, cursor),

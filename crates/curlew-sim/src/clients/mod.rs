@@ -5,6 +5,7 @@ mod guest;
 mod http;
 mod listener;
 mod operator;
+mod operator_repair;
 #[cfg(test)]
 mod scripted;
 mod session;
@@ -19,6 +20,7 @@ use rand::Rng;
 pub(crate) use self::backup::Backup;
 pub(crate) use self::http::{HttpClient, RETRY_WINDOW};
 pub(crate) use self::listener::Listener;
+pub(crate) use self::operator_repair::Repair;
 pub(crate) use self::session::Session;
 use crate::application::{Mutation, draw_rooms};
 use crate::host::{SocketAddress, SocketOwner};
@@ -113,6 +115,9 @@ impl World {
     }
 
     fn make_session_request(&mut self, index: usize) {
+        if self.clients.sessions[index].core.pending_count() >= self.faults.get_backlog_limit() {
+            return;
+        }
         let subscription_count = self.clients.sessions[index].count_subscriptions();
         let options = RequestOptions { retry: self.random.random_bool(0.8) };
         match self.random.random_range(0..20) {

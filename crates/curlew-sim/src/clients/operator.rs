@@ -66,6 +66,7 @@ impl World {
         finish: impl FnOnce(&mut Self, AdminResult) + 'static,
     ) {
         trace!(self, "the operator asks n{gateway}: {request:?}");
+        let command = self.begin_command(&request);
         let start = move |core: &mut Core, now| {
             core.start_admin_request(now, super::create_auth("operator", curlew_types::ADMIN_ROLE), request)
         };
@@ -74,6 +75,7 @@ impl World {
                 unreachable!("it answers an admin request")
             };
             trace!(world, "the operator <- n{gateway}: {:.300}", format!("{result:?}"));
+            command.inspect(|&command| world.check_command_result(command, &result));
             result
         };
         self.send_with_timeout(
@@ -83,6 +85,20 @@ impl World {
             check,
             finish,
         );
+    }
+
+    /// Sends `request`, and counts it as an active fault until it has ended, because it may stop the cluster.
+    pub fn send_disruptive_request(
+        &mut self,
+        gateway: HostId,
+        request: AdminRequest,
+        finish: impl FnOnce(&mut Self, AdminResult) + 'static,
+    ) {
+        self.faults.active_count += 1;
+        self.send_admin_request(gateway, request, |world, result| {
+            world.faults.active_count -= 1;
+            finish(world, result);
+        });
     }
 
     /// Sends `request` through `gateway`, and waits for its answer or its timeout.

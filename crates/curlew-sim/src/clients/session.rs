@@ -112,6 +112,7 @@ impl World {
         let (name, arguments) = mutation.encode();
         let call = self.checker.calls.add_call(mutation);
         self.checker.calls.begin_attempt(call);
+        self.checker.calls.set_floor(call, self.clients.sessions[index].floor);
         if !options.retry {
             self.checker.calls.allow_skipping(call);
         }

@@ -276,7 +276,7 @@ impl World {
     /// Restarts each unready gateway whose `--nodes` may be outdated, or that may have missed a restore and can no
     /// longer hear the new cluster at every old member's address. One that has served this cluster, and heard of a
     /// current member, must follow it.
-    fn update_gateway_addresses(&mut self) {
+    pub(super) fn update_gateway_addresses(&mut self) {
         for host in self.get_standalone_gateways() {
             let process = self.servers[host].process.as_ref();
             let has_served =

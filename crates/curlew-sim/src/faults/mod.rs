@@ -2,6 +2,8 @@
 
 mod damage;
 mod overload;
+mod recovery_steps;
+mod split;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,6 +11,9 @@ use std::time::Duration;
 use curlew_storage::DiskImage;
 use rand::Rng;
 
+pub(crate) use self::recovery_steps::RecoveryStep;
+use self::recovery_steps::StepFaults;
+use self::split::Split;
 use crate::application::REFERENCE_VERSION;
 use crate::coverage::Fault;
 use crate::host::{Exit, ThreadKind};
@@ -39,6 +44,8 @@ pub(crate) struct FaultState {
     has_flooded: bool,
     /// The one node whose clock may be wrong.
     wrong_clock_host: Option<HostId>,
+    split: Split,
+    steps: StepFaults,
 }
 
 impl FaultState {
@@ -55,6 +62,8 @@ impl FaultState {
             is_exclusive: false,
             has_flooded: false,
             wrong_clock_host: None,
+            split: Split::default(),
+            steps: StepFaults::default(),
         }
     }
 

@@ -9,7 +9,7 @@ mod threads;
 use std::fmt::Write;
 use std::time::Duration;
 
-use curlew_consensus::Status;
+use curlew_consensus::{Membership, Status};
 use curlew_protocol::link::Role;
 use curlew_replica::{DriverInput, Now, Output, RouterInput};
 use curlew_storage::MemoryDisk;
@@ -115,6 +115,10 @@ impl Server {
 /// Returns the host with this name, which is also its address.
 pub(crate) fn parse_host(name: &str) -> HostId {
     name[1..].parse().expect("a server's name ends with its host id")
+}
+
+pub(crate) fn list_members(membership: &Membership) -> impl Iterator<Item = HostId> {
+    membership.get_members().map(|member| parse_host(member.name))
 }
 
 impl World {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_consensus::{AppliedState, Status};
+use curlew_consensus::{AppliedState, CommittedEntry, Status};
 use curlew_protocol::link::{LinkResponse, Role};
 use curlew_replica::{
     ApplierInput, CheckpointerInput, Driver, DriverInput, ExecutorInput, LogWriterInput, Output, RouterInput,
@@ -13,6 +13,7 @@ use rand::Rng;
 use super::parse_host;
 use crate::check::{EntryId, WaitingTasks};
 use crate::coverage::{Fault, Path};
+use crate::faults::RecoveryStep;
 use crate::world::{HostId, World, trace};
 
 /// The parts of a node's `not_ready_reason` that show a recovery path.
@@ -50,6 +51,7 @@ pub(crate) struct Observations {
 impl World {
     pub(super) fn observe_boot(&mut self, host: HostId, applied: &AppliedState) {
         self.checker.coverage.record_if(applied.index.0 > 0, Path::BootFromCheckpoint);
+        self.record_boot(host);
         self.observe_loaded_state(host, applied);
         self.observe_status(host);
     }
@@ -58,6 +60,7 @@ impl World {
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         replica.observations.last_committed = EntryId::from(applied);
         self.checker.record_loaded_entry(EntryId::from(applied));
+        self.check_epoch_move(host, &self.read_status(host).expect("the node has booted"));
         self.check_state(host);
     }
 
@@ -73,23 +76,13 @@ impl World {
     }
 
     pub(super) fn observe_output(&mut self, host: HostId, output: &Output) {
-        let (time_ms, is_foreign) = (self.get_time_ms(), self.servers[host].is_foreign);
+        let is_foreign = self.servers[host].is_foreign;
         let observations =
             &mut self.servers[host].get_replica_mut().expect("the node is running").observations;
         let coverage = &mut self.checker.coverage;
         match output {
             Output::Applier(ApplierInput::Entries(entries)) if !is_foreign => {
-                for entry in entries {
-                    let is_new =
-                        self.checker.record_entry(host, &mut observations.last_committed, entry, time_ms);
-                    if is_new {
-                        trace!(
-                            self,
-                            "n{host} commits {}",
-                            self.checker.describe_entry(observations.last_committed)
-                        );
-                    }
-                }
+                self.observe_entries(host, entries)
             }
             Output::Driver(DriverInput::StateReplaced(applied)) => {
                 trace!(self, "n{host} replaces its state with that at entry {}", applied.index);
@@ -138,10 +131,39 @@ impl World {
                 self.fire_crash_trigger(host, Fault::CrashInCheckpoint)
             }
             Output::Checkpointer(CheckpointerInput::Install(..)) => {
+                self.check_replacement(host);
                 self.fire_crash_trigger(host, Fault::CrashInInstall)
+            }
+            Output::Checkpointer(CheckpointerInput::KeepFiles(_)) => {
+                self.reach_recovery_step(host, RecoveryStep::KeepingFiles)
             }
             _ => {}
         }
+    }
+
+    fn observe_entries(&mut self, host: HostId, entries: &[CommittedEntry]) {
+        let (status, time_ms) = (self.read_status(host).expect("the node has booted"), self.get_time_ms());
+        for entry in entries {
+            let replica = self.servers[host].get_replica_mut().expect("the node is running");
+            let (parent_epoch, last) =
+                (replica.observations.last_committed.epoch, &mut replica.observations.last_committed);
+            if !self.checker.record_entry(host, &status, last, entry, time_ms) {
+                continue;
+            }
+            let id = *last;
+            trace!(self, "n{host} commits {}", self.checker.describe_entry(id));
+            match &entry.membership {
+                Some(membership) if id.epoch != parent_epoch && id.index.0 > 1 => {
+                    self.check_epoch_start(parent_epoch, membership);
+                    self.reach_recovery_step(host, RecoveryStep::EpochStarted);
+                }
+                Some(membership) if !membership.is_forming() => {
+                    self.reach_recovery_step(host, RecoveryStep::VotersChanged)
+                }
+                _ => {}
+            }
+        }
+        self.check_epoch_move(host, &status);
     }
 
     fn observe_status(&mut self, host: HostId) {
@@ -151,9 +173,10 @@ impl World {
         let get_writable_term = |status: &Status| status.writable.map(|writable| writable.term);
         let writable_term = replica.observations.status.as_ref().and_then(get_writable_term);
         let has_changed = writable_term != get_writable_term(&status);
-        if writable_term.is_some() && has_changed {
+        if writable_term.is_some() && has_changed && status.role != Role::Sealed {
             self.check_end_of_leadership(host, status.term);
         }
+        self.check_seal(host, &status);
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         if has_changed {
             replica.observations.settled_at = self.now;
@@ -194,6 +217,12 @@ impl World {
                 Path::RejoinUnderNewId,
             );
         }
+        let new_role = Some(status.role).filter(|role| previous_role != Some(*role));
         replica.observations.status = Some(status);
+        match new_role {
+            Some(Role::Sealed) => self.reach_recovery_step(host, RecoveryStep::Sealed),
+            Some(Role::Learner) => self.reach_recovery_step(host, RecoveryStep::Joined),
+            _ => {}
+        }
     }
 }

@@ -405,6 +405,12 @@ impl World {
             let message = PeerMessage::decode(&bytes).expect("a peer's message can be decoded");
             world.deliver_from_peer(to, message.route(world.servers[from].name.clone()));
         };
+        if let Some((delay, is_lost)) = self.inspect_peer_message((from, to), message) {
+            self.schedule_after(delay, deliver.clone());
+            if is_lost {
+                return;
+            }
+        }
         if message.is_replication()
             && let Some(delay) = self.reserve_replication_time(from, to, size_bytes)
         {
