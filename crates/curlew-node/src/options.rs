@@ -164,6 +164,11 @@ impl NodeOptions {
             log_retention_bytes: self.log_retention.as_u64(),
             size_limit: self.compute_size_limit(),
             query_worker_count: self.get_query_thread_count(),
+            // The executor has an interpreter too, and there is one more query worker than the option says.
+            interpreter_count: self.get_query_thread_count()
+                + self.get_speculation_thread_count()
+                + self.get_watch_thread_count()
+                + 2,
             ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
         })
     }

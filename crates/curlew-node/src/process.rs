@@ -127,12 +127,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     spawn_inspector(&dispatcher, run_parallel);
     start_crash_reporter(&options.data_dir, &dispatcher)?;
     if let Some(memory_bytes) = options.read_memory_bytes() {
-        // The executor has an interpreter too, and there is one more query worker than the option says.
-        let interpreter_count = options.get_query_thread_count()
-            + options.get_speculation_thread_count()
-            + options.get_watch_thread_count()
-            + 2;
-        curlew_script::limit_call_memory(memory_bytes, interpreter_count);
+        curlew_script::limit_call_memory(memory_bytes);
     }
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     spawn_subscriptions(&dispatcher, &config, options.get_watch_thread_count());

@@ -40,6 +40,8 @@ pub struct ReplicaConfig {
     pub size_limit: SizeLimit,
     /// The number of queries that run at once.
     pub query_worker_count: usize,
+    /// The node's interpreters, each of which holds a copy of the bundle's top level.
+    pub interpreter_count: usize,
     /// The memory for live queries, and the same again for the verdicts of rooms' access functions.
     pub max_watch_bytes: usize,
 }
@@ -60,6 +62,7 @@ impl ReplicaConfig {
             state: StateConfig::default(),
             size_limit: SizeLimit::NONE,
             query_worker_count: 2,
+            interpreter_count: 1,
             max_watch_bytes: usize::MAX,
         }
     }

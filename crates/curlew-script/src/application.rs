@@ -17,7 +17,7 @@ use crate::call::Call;
 use crate::convert::{RESULT_NAME, encode_at_depth, encode_value};
 use crate::database::{Buffers, Database};
 use crate::decode::Decoder;
-use crate::engine::{Kind, Pinned, Runtime, Scope, Value, get_max_top_level_bytes};
+use crate::engine::{Kind, Pinned, Runtime, Scope, Value};
 use crate::failure::{Failure, get_detail};
 use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
 use crate::{CallContext, Host};
@@ -226,6 +226,7 @@ pub(crate) fn describe_bundle(
     code: &str,
     source_map: &str,
     deadline: Duration,
+    max_bytes: u64,
 ) -> Result<(Manifest, EvaluatedBundle), CallError> {
     let result = EvaluatedBundle::evaluate(host, Globals::Current, code, source_map, deadline).and_then(
         |mut evaluated| {
@@ -240,11 +241,11 @@ pub(crate) fn describe_bundle(
                     .and_then(|text| json::from_slice(text.as_bytes()))
                     .map_err(Failure::from_bug)
             })?;
-            let (used_bytes, max_bytes) = (evaluated.runtime.get_used_bytes(), get_max_top_level_bytes());
+            let used_bytes = evaluated.runtime.get_used_bytes() as u64;
             if used_bytes > max_bytes {
                 let message = format!(
                     "the top level uses {used_bytes} bytes of memory in each of the node's interpreters, expected at \
-                     most {max_bytes}; give the node more memory, or fewer --query-threads and --speculation-threads"
+                     most {max_bytes}; give the smallest member more memory, or fewer --query-threads and --speculation-threads"
                 );
                 return Err(CallError::system(SystemCode::InvalidDeploy, message));
             }

@@ -96,9 +96,19 @@ impl Interpreter {
     /// # Errors
     /// `invalid_deploy`, with the TypeScript file and line in its message.
     pub fn describe_bundle(&mut self, code: &str, source_map: &str) -> Result<Manifest, CallError> {
+        self.describe_bundle_within(code, source_map, u64::MAX)
+    }
+
+    /// Like [`Self::describe_bundle`], and fails if the top level leaves more than `max_bytes` of memory in use.
+    pub fn describe_bundle_within(
+        &mut self,
+        code: &str,
+        source_map: &str,
+        max_bytes: u64,
+    ) -> Result<Manifest, CallError> {
         self.described = None;
         let (manifest, evaluated) =
-            application::describe_bundle(&self.host, code, source_map, self.compute_deadline()?)?;
+            application::describe_bundle(&self.host, code, source_map, self.compute_deadline()?, max_bytes)?;
         self.described = Some((Bundle::new(code, source_map).hash, evaluated));
         Ok(manifest)
     }

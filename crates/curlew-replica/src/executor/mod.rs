@@ -65,6 +65,8 @@ pub enum ExecutorInput {
     SetClock(ClockOffset),
     /// The size limit to commit. The router repeats it until it is applied.
     SetSizeLimit(SizeLimit),
+    /// The memory that a new bundle's top level may use on the smallest member. It precedes each `SetClock`.
+    SetMaxTopLevelBytes(u64),
     /// Mutations from gateways.
     Calls(Vec<ReceivedMutation>),
     /// A worker has run a call that is too slow for the executor's thread.
@@ -280,6 +282,9 @@ impl StateMachine for Executor {
                 }
             }
             ExecutorInput::SetSizeLimit(limit) => self.size_limit = Some(limit),
+            ExecutorInput::SetMaxTopLevelBytes(max_bytes) => {
+                self.scheduler.runner.max_top_level_bytes = max_bytes
+            }
             ExecutorInput::LoadBundle(version) => self.version_to_load = Some(version),
             ExecutorInput::Blame(id) => self.scheduler.blamed_work.insert(now.monotonic, id),
         }

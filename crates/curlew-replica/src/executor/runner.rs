@@ -44,11 +44,12 @@ pub(super) struct Runner {
     interpreter: SharedInterpreter,
     /// What the next run must not write to.
     pub reservation: Option<Rc<ReadSet>>,
+    pub max_top_level_bytes: u64,
 }
 
 impl Runner {
     pub fn new(interpreter: SharedInterpreter) -> Self {
-        Self { interpreter, reservation: None }
+        Self { interpreter, reservation: None, max_top_level_bytes: u64::MAX }
     }
 
     fn has_written_to_reservation(&self, transaction: &Transaction<'_>) -> bool {
@@ -69,7 +70,11 @@ impl Runner {
         let interpreter = &mut *self.interpreter.borrow_mut();
         if &*call.name == DEPLOY_PROCEDURE {
             let arguments = check_deploy_call(&call.auth, &call.arguments)?;
-            let manifest = interpreter.describe_bundle(&arguments.code, &arguments.source_map);
+            let manifest = interpreter.describe_bundle_within(
+                &arguments.code,
+                &arguments.source_map,
+                self.max_top_level_bytes,
+            );
             deploy::commit_deploy(overlay, time_ms, origin, manifest.map(|manifest| (arguments, manifest)));
             return Ok(None);
         }

@@ -125,6 +125,7 @@ mod tests {
             applied_seq: Seq(1),
             is_ready: true,
             size_limit: SizeLimit::NONE,
+            max_top_level_bytes: u64::MAX,
             stream_count: 0,
             stream_handicap: 0,
         }

@@ -12,6 +12,7 @@ mod members;
 mod replies;
 mod requests;
 mod streams;
+mod top_level_limit;
 mod verification;
 
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use self::replies::PendingReplies;
 use self::requests::Request;
 pub(crate) use self::requests::UnconfirmedRefusal;
 use self::streams::{HistoryRequest, Streams};
+use self::top_level_limit::TopLevelLimits;
 use self::verification::Verifications;
 use crate::link_receiver::ServingState;
 use crate::peer_message::{MemberReport, StateHash};
@@ -134,6 +136,7 @@ pub struct Router {
     members: Members,
     /// The size limit that this node can hold.
     size_limit: SizeLimit,
+    top_level_limits: TopLevelLimits,
     barriers: Barriers<Request>,
     replies: PendingReplies,
     queries: QueryQueue,
@@ -188,6 +191,7 @@ impl Router {
             lag: LagMonitor::default(),
             members: Members::default(),
             size_limit: config.size_limit,
+            top_level_limits: TopLevelLimits::new(config.interpreter_count),
             barriers: Barriers::new(),
             replies: PendingReplies::default(),
             receiver: LinkReceiver::new(queries.clone()),
@@ -344,6 +348,11 @@ impl Router {
         })
     }
 
+    fn record_report(&mut self, now: Now, name: NodeName, report: MemberReport) {
+        self.top_level_limits.insert_limit(name.clone(), report.max_top_level_bytes);
+        self.members.insert(now.monotonic, name, report);
+    }
+
     /// Reports to the other members and to the gateways.
     fn send_reports(&mut self, now: Now, outbox: &mut Outbox) {
         let report = MemberReport {
@@ -353,15 +362,19 @@ impl Router {
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
             size_limit: self.size_limit,
+            max_top_level_bytes: self.top_level_limits.compute_node_limit_bytes(self.size_limit.memory_bytes),
             stream_count: self.balancer.get_stream_count(),
             stream_handicap: self.handicap.get_stream_count(),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::MemberReport(report.clone()));
         }
-        self.members.insert(now.monotonic, self.name.clone(), report);
+        self.record_report(now, self.name.clone(), report);
         let ConsensusView { members, is_settled_voter, .. } = &*self.consensus;
         if let Some(clock) = self.members.update_clock(now.monotonic, members, *is_settled_voter) {
+            let limit_bytes =
+                self.top_level_limits.choose_limit_bytes(members, self.version.size_limit().memory_bytes);
+            outbox.push(Output::Executor(ExecutorInput::SetMaxTopLevelBytes(limit_bytes)));
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
         }
         if self.consensus.role == Role::Leader
@@ -468,7 +481,7 @@ impl StateMachine for Router {
             // Another cluster's node has no say in the clock, the size limit or the streams, and is no ready member.
             RouterInput::MemberReported(_, MemberReport { cluster_id: Some(id), .. })
                 if self.consensus.cluster_id.is_some_and(|own_id| own_id != id) => {}
-            RouterInput::MemberReported(name, report) => self.members.insert(now.monotonic, name, report),
+            RouterInput::MemberReported(name, report) => self.record_report(now, name, report),
             RouterInput::HashRequested(from, cursor) => {
                 if let Some(hash) = self.verifications.get_hash(cursor, outbox) {
                     outbox.send(&from, PeerMessage::Hash { cursor, hash });

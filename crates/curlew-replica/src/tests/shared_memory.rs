@@ -62,7 +62,7 @@ fn check_large_room(interpreter: &mut Interpreter) -> Result<usize, Option<Syste
 #[test]
 fn work_that_gets_no_memory_is_refused_or_postponed_and_leaves_no_record() {
     // The budget has 32 MiB, so one call at a time can have its buffer.
-    limit_call_memory(256 << 20, 1);
+    limit_call_memory(256 << 20);
     let ((allocated, has_allocated), (release_sender, release)) = (channel(), channel());
     let holder =
         std::thread::spawn(|| check_large_room(&mut Interpreter::new(BlockingHost { allocated, release })));

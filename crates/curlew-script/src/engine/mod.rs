@@ -26,7 +26,6 @@ pub(crate) use budget::Limit;
 pub(crate) use callbacks::{Arguments, Natives, ResultUse};
 pub(crate) use object::Template;
 pub(crate) use runtime::{Atom, Pinned, Runtime, Scope};
-pub(crate) use shared_memory::get_max_top_level_bytes;
 pub use shared_memory::{
     limit_call_memory, mark_executor_thread, mark_query_thread, run_with_memory_priority,
 };

@@ -20,14 +20,11 @@ const MEMORY_DIVISOR: u64 = 8;
 /// A runtime's base is the budget divided by this.
 const BASE_DIVISOR: usize = 32;
 const MAX_BASE_BYTES: usize = 16 << 20;
-/// What a bundle's top level may use on any node.
-const MIN_TOP_LEVEL_LIMIT_BYTES: usize = 16 << 20;
 /// The write reserve is half of the budget, and at most this.
 const MAX_WRITE_RESERVE_BYTES: usize = 4 * MAX_CALL_MEMORY_BYTES;
 /// How long a call waits to leave the budget. Its reply must still arrive within the call timeout.
 const MAX_EXEMPTION_WAIT: Duration = Duration::from_secs(8);
 
-static MAX_TOP_LEVEL_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static BUDGET_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static EXEMPTION: Mutex<Exemption> =
@@ -66,11 +63,8 @@ fn take_exemption(timeout: Duration) -> bool {
     has_turn
 }
 
-/// Limits the running calls of the process to a share of `memory_bytes` and one call's limit, and the top level of a
-/// new bundle to what fits half of `memory_bytes` in `interpreter_count` copies. Call it before any bundle is loaded.
-pub fn limit_call_memory(memory_bytes: u64, interpreter_count: usize) {
-    let top_level_bytes = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX) / interpreter_count;
-    MAX_TOP_LEVEL_BYTES.store(top_level_bytes.max(MIN_TOP_LEVEL_LIMIT_BYTES), Ordering::Relaxed);
+/// Limits the running calls of the process to a share of `memory_bytes` and one call's limit. Call it before any bundle is loaded.
+pub fn limit_call_memory(memory_bytes: u64) {
     let budget_bytes = usize::try_from(memory_bytes / MEMORY_DIVISOR).unwrap_or(usize::MAX);
     BUDGET_BYTES.store(budget_bytes, Ordering::Relaxed);
 }
@@ -98,11 +92,6 @@ fn get_thread_budget_bytes() -> usize {
     let budget_bytes = BUDGET_BYTES.load(Ordering::Relaxed);
     let write_reserve_bytes = (budget_bytes / 2).min(MAX_WRITE_RESERVE_BYTES);
     if IS_QUERY_THREAD.get() { budget_bytes - write_reserve_bytes } else { budget_bytes }
-}
-
-/// Returns the most memory that the top level of a new bundle may leave in use.
-pub(crate) fn get_max_top_level_bytes() -> usize {
-    MAX_TOP_LEVEL_BYTES.load(Ordering::Relaxed)
 }
 
 /// Returns the memory past its snapshot that a runtime uses without the budget, and keeps between calls.

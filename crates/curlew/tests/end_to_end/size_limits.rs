@@ -160,8 +160,9 @@ fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
     assert!(peak_kib.parse::<u64>().unwrap() < 512 << 10, "{peak_kib} KiB");
 }
 
+/// The node has eight interpreters, two of them for live queries, so a top level may use 21.25 MiB.
 const SMALL_NODE_ARGUMENTS: [&str; 3] =
-    ["--memory-limit=256MiB", "--query-threads=2", "--speculation-threads=2"];
+    ["--memory-limit=340MiB", "--query-threads=2", "--speculation-threads=2"];
 
 fn create_source_with_buffer(size_mib: u32) -> String {
     format!(
@@ -179,19 +180,30 @@ fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_the_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a top level is checked only against the leader's memory")]
 fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_a_follower() {
-    let large_arguments = ["--memory-limit=4GiB", SMALL_NODE_ARGUMENTS[1], SMALL_NODE_ARGUMENTS[2]];
+    let large_arguments = ["--memory-limit=1GiB", SMALL_NODE_ARGUMENTS[1], SMALL_NODE_ARGUMENTS[2]];
     let (mut cluster, _) = start_cluster_with_arguments(3, &large_arguments);
-    cluster.nodes_mut()[0].extra_arguments = SMALL_NODE_ARGUMENTS.map(Into::into).into();
-    let mut result = Ok(());
-    wait_until("a deploy has ended without the small node as the leader", || {
-        cluster.nodes_mut()[0].restart().unwrap();
-        cluster.wait_until_ready().unwrap();
-        result = deploy_source(&cluster, &create_source_with_buffer(22), &[]).map(drop);
-        result.is_ok() || cluster.wait_for_leader().unwrap() != 0
-    });
-    assert!(result.is_err(), "known issue: a top level is checked only against the leader's memory");
+    let deploy_buffer = |cluster: &LocalCluster| deploy_source(cluster, &create_source_with_buffer(22), &[]);
+    let restart_as_follower = |cluster: &mut LocalCluster, arguments: &[&str]| {
+        cluster.nodes_mut()[0].extra_arguments = arguments.iter().map(Into::into).collect();
+        wait_until("node 0 follows another", || {
+            cluster.nodes_mut()[0].restart().unwrap();
+            cluster.wait_until_ready().unwrap();
+            cluster.wait_for_leader().unwrap() != 0
+        });
+    };
+    let many_threads = [large_arguments[0], "--query-threads=16", "--speculation-threads=8"];
+    for arguments in [&many_threads[..], &SMALL_NODE_ARGUMENTS] {
+        restart_as_follower(&mut cluster, arguments);
+        assert_contains(deploy_buffer(&cluster).unwrap_err(), "the smallest member");
+        cluster.nodes_mut()[0].kill().unwrap();
+        assert_contains(deploy_buffer(&cluster).unwrap_err(), "the smallest member");
+    }
+    // No running process has heard from the small node.
+    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.restart().unwrap());
+    assert_contains(deploy_buffer(&cluster).unwrap_err(), "the smallest member");
+    restart_as_follower(&mut cluster, &large_arguments);
+    deploy_buffer(&cluster).unwrap();
 }
 
 /// Starts a node of 2 GiB with 8 query threads, and returns it with a caller. `runQuery` holds 100 MB, and
