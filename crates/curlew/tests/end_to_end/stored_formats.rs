@@ -79,6 +79,8 @@ impl Fixture {
 
         // The first write after the restart starts a branch.
         admin.call("visit", "{}");
+        // Only the outcome of an idempotency key is in a backup.
+        assert_eq!(admin.send_with_headers("visit", "{}", &[("Idempotency-Key", "visit")]).status, 200);
         // A backup also leaves a checkpoint on its node. The last call is only in the log after it.
         store_contents("backup");
         cluster.run_admin_command(["backup".into(), fixture.get_path("backup")]).unwrap();
