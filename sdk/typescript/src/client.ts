@@ -70,6 +70,8 @@ export class CurlewClient {
   private isSubjectConfirmed = false;
   /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
   private epoch = "";
+  /** `epoch`, or before the first `welcome` that of the saved state. */
+  private seenEpoch: string | undefined;
   /** What follows the index in an item's cursor: the branch that the connection last named. */
   private branchSuffix = "";
   private session = createSessionId();
@@ -160,8 +162,7 @@ export class CurlewClient {
         hasRequests: () => this.requests.pendingCount > 0,
         isListening: () => !this.rooms.isEmpty || !this.liveStore.isEmpty,
         onRefused: (error) => this.closeWith(error),
-        // A saved cursor starts with its epoch.
-        getSeenEpoch: () => this.epoch || this.streamCursor?.split("-")[0],
+        getSeenEpoch: () => this.seenEpoch,
         isAnswerOwed: () =>
           this.requests.unansweredCount > 0 || this.rooms.hasPins || this.delayProbe.isAnswerOwed,
       },
@@ -239,6 +240,7 @@ export class CurlewClient {
     return new Persistence(slot, options, {
       captureState: () => ({
         subject: this.subject,
+        epoch: this.seenEpoch,
         cursor: this.streamCursor,
         hasGap: this.hasSavedGap,
         ...this.memberships.captureState(),
@@ -261,6 +263,8 @@ export class CurlewClient {
   /** New mutations get a new session, so that their ids are unused even if `state` is an old copy. */
   private restoreState(state: SavedState, options: PersistenceOptions): void {
     this.subject = state.subject;
+    // An imported state has only its cursor, which starts with the epoch.
+    this.seenEpoch = state.epoch ?? state.cursor?.split("-")[0];
     this.streamCursor = state.cursor;
     this.needsReadBarrier = true;
     const subscriptions = this.memberships.restoreSubscriptions(options.subscriptions ?? [], state);
@@ -436,7 +440,8 @@ export class CurlewClient {
   private enterEpoch(epoch: string): void {
     const isFirstEpoch = this.epoch === "";
     const oldSession = this.session;
-    this.epoch = epoch;
+    if (epoch !== this.seenEpoch) this.persistence?.scheduleSave();
+    this.epoch = this.seenEpoch = epoch;
     this.newestPosition = undefined;
     if (!isFirstEpoch) this.session = createSessionId();
     this.abandonMutationsOfOtherEpochs();

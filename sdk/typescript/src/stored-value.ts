@@ -19,6 +19,8 @@ export type Subject = string | null | undefined;
 /** What a client saves beside its mutations. */
 export interface SavedState {
   subject?: Subject;
+  /** The epoch of the last `welcome`. The next client uses no node that lacks it and has not retired it. */
+  epoch?: string | undefined;
   cursor?: string | undefined;
   /** The rooms whose events up to `cursor` were delivered, once for each subscription. */
   rooms: string[];

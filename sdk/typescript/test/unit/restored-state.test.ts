@@ -52,6 +52,21 @@ test("the state of a version 1 library loads whole", async () => {
   ]);
 });
 
+test("hello names the last epoch that an earlier client saw, also without a subscription", async () => {
+  const storage = new TestStorage();
+  const first = await startAnn(storage);
+  for (const epoch of ["e1", "e2"]) {
+    await first.acceptConnection({ subject: "ann", epoch });
+    await vi.advanceTimersByTimeAsync(100);
+  }
+  // This client saves the state again without a `welcome`.
+  const offlineStorage = new TestStorage(storage.text);
+  await startAnn(offlineStorage);
+  await vi.advanceTimersByTimeAsync(100);
+  const socket = await connectAnn(await startAnn(new TestStorage(offlineStorage.text)));
+  expect(socket.takeFrames("hello")).toMatchObject([{ epoch: "e2" }]);
+});
+
 test("the mutations of every ended client precede the next client's own", async () => {
   const storage = new TestStorage();
   const [first, second, third] = [await startAnn(storage), await startAnn(storage), await startAnn(storage)];
