@@ -45,4 +45,5 @@ below about 31 levels sends the whole result. No old item may be used twice, whi
 | 3 rows, 269 bytes | 1.8 to 2.8 µs | about 100 bytes |
 | 10,000 rows, 903 kB | 0.71 to 0.85 ms | 157 bytes |
 
-[Live queries in the gateway](watch-delivery.md) has the command and the machine.
+[Live queries in the gateway](watch-delivery.md) has the command and the machine. The fuzz target `patch` ran 1,911,917 inputs
+in 60 s under libFuzzer, and found nothing.
