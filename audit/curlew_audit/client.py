@@ -89,7 +89,7 @@ class Client:
             attempt.has_idempotency_key = True
         if after is not None:
             headers["Curlew-After"] = after["cursor"]
-            attempt.after_seq = after["seq"]
+            attempt.after_seq, attempt.after_cursor = after["seq"], after["cursor"]
         if is_recorded:
             self.cluster.history.attempts.append(attempt)
         url = f"{self.cluster.get_url(endpoint)}/v1/call/{procedure}"
@@ -102,7 +102,12 @@ class Client:
 
     @asynccontextmanager
     async def open_websocket(
-        self, endpoint: str, is_binary: bool, features: JsonObject | None = None, max_connections: int | None = None
+        self,
+        endpoint: str,
+        is_binary: bool,
+        features: JsonObject | None = None,
+        max_connections: int | None = None,
+        epoch: str | None = None,
     ) -> AsyncIterator[tuple[WebSocket, JsonObject]]:
         """Yields an authenticated connection and its `welcome`."""
         async with asyncio.timeout(IDLE_TIMEOUT_S):
@@ -112,7 +117,7 @@ class Client:
         async with socket:
             websocket = WebSocket(socket, is_binary)
             hello = {"version": 2, "token": self.token, "features": features, "maxConnections": max_connections}
-            await websocket.send_frame("hello", hello)
+            await websocket.send_frame("hello", hello | {"epoch": epoch})
             _, welcome = await websocket.receive_frame()
             yield websocket, welcome
 

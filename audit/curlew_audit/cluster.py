@@ -50,7 +50,9 @@ class Cluster:
         self.secret_file = directory / "secret"
         self.gateway_secret_file = directory / "credential" if has_gateway_credential else self.secret_file
         self.admin_token = ""
+        self.allowed_origins: list[str] = []
         self.version = 0
+        self.has_live_queries = True
         self.epoch: str | None = None
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.host = choose_loopback_host()
@@ -84,6 +86,14 @@ class Cluster:
         await self.start()
         await self.run_admin_command("init")
         await self.deploy_next_version()
+        await self.wait_until_ready()
+
+    async def create_with_chain_app(self) -> None:
+        """As `create`, with the application in app/chain, whose task it starts."""
+        await self.start()
+        await self.run_admin_command("init")
+        await self.run_admin_command("deploy", str(PACKAGE_PARENT / "app" / "chain"))
+        await self.run_admin_command("call", "startTicks")
         await self.wait_until_ready()
 
     def close(self) -> None:
@@ -132,6 +142,7 @@ class Cluster:
                 arguments += ["--log-retention", "1MiB", "--query-threads", "2", "--speculation-threads", "3"]
             arguments += ["--name", name, "--listen", f"{self.host}:{self.client_ports[name]}"]
             arguments += ["--secret-file", str(self.gateway_secret_file if name == GATEWAY else self.secret_file)]
+            arguments += [f"--allow-origin={origin}" for origin in self.allowed_origins]
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
 

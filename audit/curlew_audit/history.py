@@ -30,6 +30,7 @@ class Attempt:
     # A mutation that is never resent, and that no later one names as `previous`.
     is_sent_once: bool = False
     has_idempotency_key: bool = False
+    after_cursor: str | None = None
 
     @property
     def operation_id(self) -> str | None:

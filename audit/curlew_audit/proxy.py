@@ -2,7 +2,8 @@
 
 The only argument is the host of all ports.
 The first line of standard input lists the links as `[source, target, listen_port, target_port]`. Each later line is
-`{"blocked": [[sender, receiver]], "reset": bool}`. Every line is acknowledged on standard output once it is in effect.
+`{"blocked": [[sender, receiver]], "reset": bool}`, or `{"delay_s": float}` for a delay before each forwarded chunk.
+Every line is acknowledged on standard output once it is in effect.
 A blocked direction holds its bytes, as TCP does during a partition, and `reset` discards them with their connection.
 """
 
@@ -21,6 +22,7 @@ class Proxy:
     """The state of all links."""
 
     host: str
+    delay_s: float = 0
     open_directions: dict[Direction, asyncio.Event] = field(default_factory=dict)
     writers: dict[asyncio.StreamWriter, Direction] = field(default_factory=dict)
 
@@ -32,6 +34,8 @@ class Proxy:
         self.writers[writer] = direction
         try:
             while chunk := await reader.read(CHUNK_BYTES):
+                if self.delay_s:
+                    await asyncio.sleep(self.delay_s)
                 await is_open.wait()
                 writer.write(chunk)
                 await writer.drain()
@@ -80,7 +84,10 @@ async def run_proxy(host: str) -> None:
     print("ready", flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
         command = json.loads(line)
-        proxy.set_blocked({(sender, receiver) for sender, receiver in command["blocked"]}, command["reset"])
+        if "delay_s" in command:
+            proxy.delay_s = command["delay_s"]
+        else:
+            proxy.set_blocked({(sender, receiver) for sender, receiver in command["blocked"]}, command["reset"])
         print("applied", flush=True)
 
 

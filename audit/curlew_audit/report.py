@@ -162,7 +162,12 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
         "heavy_tasks": coverage["replaced jobs"] > 0 and coverage["logged runs of jobs on workers"] > 0,
         "identity": history.operation_counts["identity"] > 0,
     }
-    for number, (promise, description) in enumerate(PROMISES.items(), 1):
+    print_verdicts(PROMISES, findings, is_exercised)
+
+
+def print_verdicts(promises: dict[str, str], findings: list[Finding], is_exercised: dict[str, bool]) -> None:
+    """Prints each promise's verdict and first findings. A promise that `is_exercised` lacks is always exercised."""
+    for number, (promise, description) in enumerate(promises.items(), 1):
         matching = sorted(
             (each for each in findings if each.promise == promise), key=lambda each: each.is_deadline_miss
         )

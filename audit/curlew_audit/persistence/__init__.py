@@ -1,0 +1,1 @@
+"""The audit of the TypeScript client's persistence, in Node processes and Chromium tabs."""
