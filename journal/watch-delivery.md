@@ -36,7 +36,7 @@ Its first version reached "behind, and then live with the same result" only 12 t
 
 All ran on a 32-core Xeon that other builds kept at a load average of 20 to 55, so the tails are upper bounds. Ranges are over three runs.
 
-One shard without sockets, with `cargo run --release -p curlew-gateway --example watch_cost -- CONNECTIONS QUERIES ROWS CHANGES_PER_S`:
+One shard without sockets, with `cargo run --release -p curlew-gateway --example watch_delivery_cost -- CONNECTIONS QUERIES ROWS CHANGES_PER_S`:
 
 | Arguments | Writes a second | Time for each | Share of a core | Memory for each watch |
 |---|--:|--:|--:|--:|

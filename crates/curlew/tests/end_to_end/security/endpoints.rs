@@ -29,6 +29,7 @@ const ADMIN_PROCEDURES: [&str; 12] = [
     "scanJobs",
     "deleteJob",
 ];
+const ADMIN_QUERIES: [&str; 5] = ["$describe", "$readRows", "$listTasks", "$getDeployProgress", "scanJobs"];
 
 /// Returns the variants of `T`, from the error about an unknown one.
 fn list_variants<T: DeserializeOwned>() -> BTreeSet<String> {
@@ -105,6 +106,11 @@ fn check_http_endpoints(url: &str, token: Option<&str>, expected_code: &str) {
                     expected_code
                 );
             }
+            "/v1/watch/NAME" => {
+                for name in ADMIN_QUERIES {
+                    expect_refusal(Method::GET, &format!("/v1/watch/{name}"), Value::Null);
+                }
+            }
             "/v1/ws" => check_frames(url, token, expected_code),
             _ if PUBLIC_PATHS.contains(&path) => drop(send(Method::GET, path, String::new())),
             // Any other endpoint is for admins.
@@ -151,6 +157,10 @@ fn check_frames(url: &str, token: Option<&str>, expected_code: &str) {
                 vec![(json!({"resume": {"id": 1, "rooms": ["zone:1"], "cursor": cursor}}), Some("left"))]
             }
             "leave" => vec![(json!({"leave": {"rooms": ["zone:1"]}}), None)],
+            "watch" => ADMIN_QUERIES
+                .map(|name| (json!({"watch": {"id": 1, "name": name}}), Some("unwatched")))
+                .into(),
+            "unwatch" => vec![(json!({"unwatch": {"id": 1}}), None)],
             "ping" => vec![(json!({"ping": {}}), None)],
             "stay" => vec![(json!({"stay": {}}), None)],
             _ => panic!("the frame {kind} is not covered"),
@@ -227,6 +237,7 @@ fn only_allowed_origins_reach_any_endpoint() {
             (Method::OPTIONS, "call/increment"),
             (Method::POST, "call/increment"),
             (Method::GET, "events?room=ticks"),
+            (Method::GET, "watch/getCount"),
         ] {
             let response =
                 client.request(method, format!("{url}/v1/{path}")).header("Origin", origin).send().unwrap();

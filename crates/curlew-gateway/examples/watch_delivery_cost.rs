@@ -1,6 +1,6 @@
 //! Times one shard's work for live queries, without sockets or a node.
 //!
-//! `cargo run --release -p curlew-gateway --example watch_cost -- CONNECTIONS QUERIES ROWS CHANGES_PER_S`
+//! `cargo run --release -p curlew-gateway --example watch_delivery_cost -- CONNECTIONS QUERIES ROWS CHANGES_PER_S`
 //!
 //! Each connection has one watch, of one of the queries. For 10 s of simulated time, rounds change random rows.
 
@@ -132,7 +132,7 @@ fn main() {
     let arguments: Vec<usize> =
         std::env::args().skip(1).map(|text| text.parse().expect("a number")).collect();
     let [connection_count, query_count, row_count, changes_per_s] = arguments[..] else {
-        panic!("usage: watch_cost CONNECTIONS QUERIES ROWS CHANGES_PER_S");
+        panic!("usage: watch_delivery_cost CONNECTIONS QUERIES ROWS CHANGES_PER_S");
     };
     let tokens = TokenVerifier::new(ClusterSecret::generate([7; 32]), None);
     let config = GatewayConfig::new("n1".into(), tokens, Topology::Embedded);
