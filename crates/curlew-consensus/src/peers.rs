@@ -197,8 +197,16 @@ impl Peers {
     /// Returns the peers' addresses if they have changed.
     pub fn poll_addresses(&mut self, config: &Config) -> Option<BTreeMap<NodeName, String>> {
         self.non_members.retain(|_, (_, heard_at)| self.now < *heard_at + NON_MEMBER_TIMEOUT);
+        // A recovery needs an answer from the members of each member's epoch.
+        let other_epochs =
+            (self.newest.members.keys().filter_map(|name| self.reports.get(name)?.0.membership.as_ref()))
+                .filter(|other| {
+                    other.history != self.newest.history
+                        && other.history.cluster_id == self.newest.history.cluster_id
+                });
+        let members = other_epochs.chain([&self.newest]).flat_map(|membership| &membership.members);
         let current: BTreeMap<_, _> = (self.non_members.iter().map(|(name, (address, _))| (name, address)))
-            .chain(self.newest.members.iter().map(|(name, member)| (name, &member.address)))
+            .chain(members.map(|(name, member)| (name, &member.address)))
             .chain(&config.peers)
             .filter(|(name, _)| **name != config.name)
             .collect();

@@ -53,6 +53,22 @@ fn decode_all(bytes: &[u8]) -> [bool; 4] {
     ]
 }
 
+#[test]
+fn forks_of_a_version_1_configuration_become_its_retired_epochs() {
+    let member = ("host0", Some(9_u64), None::<u64>, false, 21_u64);
+    let forks = vec![([7_u64, 0, 100], [2_u64, 10]), ([7, 1, 200], [4, 20])];
+    let no_names = Vec::<String>::new();
+    let stored = ([7_u64, 2, 300], [5_u64, 21], vec![("n0", member)], &no_names, &no_names, forks);
+    let applied =
+        AppliedState::decode_version_1(&postcard::to_stdvec(&(30_u64, 5_u64, &stored)).unwrap()).unwrap();
+    assert_eq!(applied.get_lineage().retired_epochs, [100, 200].map(curlew_types::Epoch));
+    let membership = Membership::decode(&postcard::to_stdvec(&stored).unwrap()).unwrap();
+    assert_eq!(membership, *applied.membership);
+    assert!(membership.starts_epoch() && membership.is_voter(9));
+    // A replay must not advance the serial keys that the release did not.
+    assert_eq!(membership.count_lossy_recoveries(), 0);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 

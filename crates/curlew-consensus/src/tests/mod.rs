@@ -8,6 +8,7 @@ mod foreign_directories;
 mod handovers;
 mod histories;
 mod interrupted_recoveries;
+mod layers;
 mod node;
 mod operator;
 mod random_faults;

@@ -1,6 +1,6 @@
 //! A recovery is final: the old side stops at first contact, and moves only on an operator's command.
 
-use super::administration::remove_member;
+use super::administration::{add_member, remove_member};
 use super::cluster::{Cluster, get_name, milliseconds, seconds};
 use super::disk_faults::{compact_everywhere, get_reason, move_to_new_disk, start_cluster, wipe};
 use super::operator::{
@@ -241,6 +241,20 @@ fn majority_that_a_mistaken_recovery_stopped_is_recovered_without_loss() {
     cluster.restart(mistaken);
     check_recovery_is_final(&mut cluster, a, &[mistaken], 0);
     assert_eq!(cluster.get_process(mistaken).state.last_seq, last_seq);
+}
+
+#[test]
+fn recovery_on_the_old_side_asks_the_members_that_only_the_new_epoch_has() {
+    let (mut cluster, [recovered, a, b]) = recover_beside_majority();
+    for index in [a, b] {
+        assert_eq!(remove_member(&mut cluster, recovered, index), Ok(()));
+        let added = cluster.add_node(recovered..recovered + 1);
+        assert_eq!(add_member(&mut cluster, recovered, added), Ok(()));
+        cluster.wait_until("the added node votes", |cluster| cluster.is_ready(added));
+    }
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[a, b]);
+    assert_eq!(run_recovery(&mut cluster, a, &[]), Err(AdminError::RecoveryNotNeeded));
 }
 
 #[test]
