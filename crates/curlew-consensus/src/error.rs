@@ -28,7 +28,7 @@ pub enum StartError {
 /// A request was refused and has no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refused {
-    /// The term and generation are not those of [`Status::writable`].
+    /// The term and generation are not those of [`crate::Status::writable`].
     #[error("this node does not accept proposals in that term and generation")]
     NotWritable,
     /// Too much is pending.

@@ -265,6 +265,10 @@ impl Recovery {
         let seals = reports.clone().filter_map(|report| report.seal.as_ref());
         let histories = (seals.clone().flat_map(|seal| seal.formed_histories.iter().copied()))
             .chain(reports.clone().flat_map(|report| [report.log_end.0, report.membership_key.0]));
+        let is_inherited = |history: &History| {
+            *history == kept.log_end.0 || kept.forks.iter().any(|fork| fork.history == *history)
+        };
+        let abandons_epoch = !seals.clone().flat_map(|seal| &seal.formed_histories).all(is_inherited);
         let recovery_count = histories.map(|history| history.recovery_count).max().unwrap_or(0) + 1;
         let is_kept = |other: &Report| is_continuation(kept, other) && other.is_forked == kept.is_forked;
         let plan = RecoveryPlan {
@@ -278,6 +282,7 @@ impl Recovery {
                 .collect(),
             awaited_names: sealed.reports.keys().cloned().collect(),
             may_lose_records: !self.lost_names.is_empty()
+                || abandons_epoch
                 || !sealed.has_complete_logs(kept.log_end.0)
                 || !sealed.list_logs().iter().all(|(_, other)| is_kept(other)),
         };

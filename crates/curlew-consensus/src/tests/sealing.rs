@@ -258,6 +258,16 @@ fn recovery_on_the_old_side_asks_the_members_that_only_the_new_epoch_has() {
 }
 
 #[test]
+fn recovery_that_abandons_a_wiped_epoch_counts_as_lossy() {
+    let (mut cluster, [wiped, a, b]) = recover_beside_majority();
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[a, b]);
+    wipe(&mut cluster, wiped);
+    recover_on(&mut cluster, a);
+    assert_eq!(cluster.get_status(a).membership.count_lossy_recoveries(), 2);
+}
+
+#[test]
 fn recovered_node_of_another_cluster_seals_nothing() {
     let mut other = Cluster::start(3, 2);
     other.isolate(&[0]);
