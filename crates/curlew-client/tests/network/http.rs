@@ -187,12 +187,15 @@ async fn no_attempt_is_sent_once_the_outcome_may_have_expired() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a client whose clocks stood still retries")]
-async fn client_whose_clocks_stood_still_does_not_retry() {
+async fn client_whose_clocks_stood_still_keeps_its_key_and_reports_its_expiry_as_unknown() {
     // The first gateway shares the client's clock. By the second attempt, the gateways' clocks have gained 11 minutes.
     let behaviours = [Behaviour::Refuse(SystemCode::OutcomeUnknown), Behaviour::CheckSentTime(660_000)];
-    let (reply, _) = call_procedure(&behaviours).await;
-    assert!(reply.result.is_err(), "known issue: a client whose clocks stood still retries");
+    let (_, requests) = call_procedure(&behaviours).await;
+    assert_eq!(requests, [requests[0].as_str(); 3]);
+    // A real cluster still has the fingerprint of that key.
+    let (reply, requests) =
+        call_procedure(&[behaviours[0], Behaviour::Refuse(SystemCode::CallExpired)]).await;
+    assert_eq!((reply.result.unwrap_err().outcome, requests.len()), (ErrorOutcome::Unknown, 2));
 }
 
 #[tokio::test]
