@@ -170,6 +170,11 @@ impl Membership {
         })
     }
 
+    /// Returns the epoch of this configuration.
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch(self.history.epoch)
+    }
+
     /// Returns the cluster, if `name` is one of its members.
     pub fn find_cluster_id(&self, name: &NodeName) -> Option<u64> {
         self.members.contains_key(name).then_some(self.history.cluster_id)

@@ -32,7 +32,7 @@ pub(crate) fn choose_read_route(version: &Version, after: Option<Cursor>, passed
         Some(after) if has_applied && !passed_barrier && version.excludes_cursor(after) => Route::Wait(None),
         _ if has_applied => Route::Read,
         _ if !passed_barrier => Route::Wait(after),
-        Some(after) if after.branch == end.branch => {
+        Some(after) if after.branch == end.branch || version.read_ended_branches().is_plain_cursor(after) => {
             let message = format!("the cursor {after} is past the last record, {}", end.position.seq);
             Route::Refuse(CallError::system(SystemCode::MalformedRequest, message))
         }

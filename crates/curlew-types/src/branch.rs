@@ -57,13 +57,22 @@ impl EndedBranches {
         self.0.get(self.0.partition_point(|(_, last_seq)| *last_seq < seq)).map(|(branch, _)| *branch)
     }
 
+    /// Returns whether `cursor` has only an epoch and a sequence number. That is the form of [`Branch::FIRST`], and
+    /// names no branch in a history whose first record started a later one.
+    pub fn is_plain_cursor(&self, cursor: Cursor) -> bool {
+        cursor.branch == Some(Branch::FIRST) && self.0.first() == Some(&(Branch::FIRST, Seq(0)))
+    }
+
     /// Returns whether `cursor` was issued on records that the history lacks, if that is now in `current`. It takes
     /// the epoch and the position for granted, and a cursor that names no branch.
     pub fn excludes_cursor(&self, current: Option<Branch>, cursor: Cursor) -> bool {
         let is_covering = |&(branch, last_seq): &(Branch, Seq)| {
             Some(branch) == cursor.branch && cursor.position.seq <= last_seq
         };
-        cursor.branch.is_some() && cursor.branch != current && !self.0.iter().any(is_covering)
+        cursor.branch.is_some()
+            && cursor.branch != current
+            && !self.is_plain_cursor(cursor)
+            && !self.0.iter().any(is_covering)
     }
 }
 
@@ -89,6 +98,13 @@ mod tests {
         for text in ["9f-12-3-", "9f-12-3-7", "9f-12-3-0-0", "9f-12-2147483648-0", "9f-12-4294967295-0"] {
             assert!(text.parse::<Cursor>().is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn a_plain_cursor_is_accepted_if_the_first_branch_has_no_records() {
+        let mut ended = EndedBranches::default();
+        ended.push(Branch::FIRST, Seq(0));
+        assert!(!ended.excludes_cursor(Some(Branch::from_random(0)), "1-5".parse().unwrap()));
     }
 
     #[test]

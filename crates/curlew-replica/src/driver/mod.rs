@@ -301,6 +301,7 @@ impl Driver {
         outbox.push(Output::Router(RouterInput::Consensus(Box::new(ConsensusView {
             observed_at: now,
             cluster_id: status.cluster_id,
+            epoch: status.membership.get_epoch(),
             role: status.role,
             leader: status.leader.clone(),
             term: status.term,

@@ -107,6 +107,7 @@ pub enum RouterInput {
 pub struct ConsensusView {
     pub(crate) observed_at: Duration,
     pub(crate) cluster_id: Option<u64>,
+    pub(crate) epoch: Epoch,
     pub(crate) role: Role,
     pub(crate) leader: Option<NodeName>,
     pub(crate) term: Term,
@@ -166,6 +167,7 @@ impl Router {
         let consensus = Box::new(ConsensusView {
             observed_at: Duration::ZERO,
             cluster_id: None,
+            epoch: Epoch::default(),
             role: Role::Recovering,
             leader: None,
             term: Term(0),
@@ -290,6 +292,7 @@ impl Router {
         } else if !self.lag.is_caught_up()
             || self.members.get_clock().is_none()
             || self.version.epoch() == Epoch::default()
+            || self.version.epoch() != self.consensus.epoch
         {
             Some(UnavailableReason::CatchingUp)
         } else {

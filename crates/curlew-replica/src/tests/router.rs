@@ -45,6 +45,7 @@ pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
     Box::new(ConsensusView {
         observed_at: now,
         cluster_id: Some(1),
+        epoch: super::EPOCH,
         role: Role::Leader,
         leader: Some(name),
         term: Term(1),
@@ -107,10 +108,28 @@ fn a_barrier_of_the_previous_history_holds_no_read_after_a_recovery() {
     state.set_epoch(Epoch(u64::MAX), StateConfig::default());
     let founding =
         RouterInput::Applied { version: state.publish(), index: LogIndex(2), records: Some(Vec::new()) };
-    let outputs = run_router(&mut router, NOW, vec![founding, create_read(2)]);
+    let view =
+        RouterInput::Consensus(Box::new(ConsensusView { epoch: Epoch(u64::MAX), ..*create_view(NOW) }));
+    let outputs = run_router(&mut router, NOW, vec![view, founding, create_read(2)]);
     let outputs = answer_barrier(&mut router, outputs, 2);
     let reads = outputs.iter().filter(|output| matches!(output, Output::Driver(DriverInput::ReadLog(..))));
     assert_eq!(reads.count(), 2);
+}
+
+#[test]
+fn a_node_serves_no_read_until_it_has_applied_the_epoch_of_consensus() {
+    let view = Box::new(ConsensusView { epoch: Epoch(u64::MAX), ..*create_view(NOW) });
+    let after = Some(create_state().publish().cursor());
+    let join = LinkRequest::Authorize {
+        id: 1,
+        auth: Arc::new(Auth::ANONYMOUS),
+        rooms: Vec::new(),
+        query: None,
+        after,
+    };
+    let inputs = vec![RouterInput::Consensus(view), RouterInput::LinkRequests(LINK, vec![join])];
+    let is_refusal = |output: &Output| matches!(output, Output::Link(_, LinkResponse::Authorized { result: Err(error), .. }) if &*error.code == "unavailable");
+    assert!(run_router(&mut start_router(), NOW, inputs).iter().any(is_refusal));
 }
 
 #[test]

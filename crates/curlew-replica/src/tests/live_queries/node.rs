@@ -280,6 +280,7 @@ impl Node {
                     .push(Output::Router(RouterInput::LinkRequests(link, vec![LinkRequest::Watch(request)])));
             }
             let mut view = create_view(self.now);
+            view.epoch = self.state.publish().epoch();
             view.has_majority = self.has_majority;
             self.send_to_router(RouterInput::Consensus(view));
             while self.run_due_step() {
