@@ -1,6 +1,6 @@
 //! A WebSocket client: the production [`ClientCore`] on a simulated socket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub loss_count: usize,
     /// The attempts that passed the rate limit, and were then refused as `overloaded`.
     pub shed_call_count: u32,
+    /// The mutations whose last attempt has no reply.
+    pub unanswered_ids: BTreeSet<RequestId>,
     endpoints: Vec<HostId>,
     /// By the id of each open socket whose handshake's response has arrived.
     decoders: BTreeMap<u64, FrameDecoder>,
@@ -87,6 +89,7 @@ impl World {
             move_count: 0,
             loss_count: 0,
             shed_call_count: 0,
+            unanswered_ids: BTreeSet::new(),
             endpoints,
             encoding: self.random.draw_item(&[Encoding::Json, Encoding::MessagePack]),
             decoders: BTreeMap::new(),
@@ -206,6 +209,9 @@ impl World {
             let is_expiry = matches!(&frame, ServerFrame::Closed { error } if *error.code == *SystemCode::TokenExpired.as_str());
             self.checker.coverage.record_if(is_expiry, Path::TokenExpired);
             self.checker.coverage.record_if(matches!(frame, ServerFrame::Move { .. }), Path::MoveAdvised);
+            if let ServerFrame::Reply { id, .. } = &frame {
+                self.clients.sessions[index].unanswered_ids.remove(id);
+            }
             if let ServerFrame::Reply { error: Some(error), .. } = &frame {
                 self.checker.record_excess(&error.message);
                 let is_shed = *error.code == *SystemCode::Overloaded.as_str()
@@ -261,6 +267,7 @@ impl World {
                 if let ClientFrame::Mutate { id: number, session: session_id, .. } = frame
                     && let Some(&Request::Mutation(call)) = session.requests.get(&number)
                 {
+                    session.unanswered_ids.insert(number);
                     self.checker.calls.set_id(call, CallId::Session { session: session_id, number });
                     self.checker
                         .coverage

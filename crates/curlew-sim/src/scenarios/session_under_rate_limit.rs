@@ -35,12 +35,19 @@ fn check_commit_rate(max_queued_mutations: usize, expected_per_s: u32) {
         // The session adds no call while the last ones are answered.
         let routes = [(world.clients.sessions[session].host, 0)];
         world.close_routes(&routes, Closure::Hold);
+        let sent_ids = world.clients.sessions[session].unanswered_ids.clone();
         world.run_for(ms(100));
         world.open_routes(&routes);
         let session = &world.clients.sessions[session];
         let committed_count = session.replies.values().filter(|reply| reply.result.is_ok()).count() as u32;
+        // The leader can shed a call and admit the next, which then waits for the retry of that one.
+        let parked_count = session.unanswered_ids.intersection(&sent_ids).count() as u32;
+        assert!(
+            parked_count <= (CALLS_PER_S - expected_per_s).saturating_sub(1),
+            "{parked_count} calls have no reply"
+        );
         assert_eq!(
-            committed_count + session.shed_call_count,
+            committed_count + parked_count + session.shed_call_count,
             SECOND_COUNT * CALLS_PER_S,
             "{committed_count} calls committed, and the rest of the rate must have been shed"
         );
