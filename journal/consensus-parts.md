@@ -27,6 +27,15 @@ The source was to become smaller than at 46df65c.
 The estimate was that the recovery deletes 780 lines and adds 350. Readmission, the refusals and their messages, the reader of the old format, roles and offline reading were not in it. The split removed
 duplicated logic, and spent most of that on accessors and imports. Of the 306 extra lines, 75 are imports, 48 comments and 107 blank.
 
+## CPU time
+
+The test harness ran 100,000 rounds on five nodes, with four statuses for each node and round: a release build on a shared 32-core machine, in user seconds, alternating.
+
+| Version | This one | 46df65c beside it |
+|---|---|---|
+| After the split | 3.10, 3.23, 3.11 | 2.47, 2.43, 2.43 |
+| With the check of `--peers` moved from each status to the maintenance | 2.71, 2.87, 2.89 | 2.68, 2.55, 3.12 |
+
 ## What the changed random streams exposed
 
 - A restarted node reported a write latency of zero until its first write finished, so a leader with a slow disk handed over to one as slow. The latency is now unknown until then.

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::api::{Output, WriteId};
 use crate::applier::{Applier, CheckpointNeed};
+use crate::cluster_match::explain_unconfirmed_cluster;
 use crate::config::{Config, Timeouts};
 use crate::context::Context;
 use crate::election::Election;
@@ -115,7 +116,19 @@ fn create_node(config: Config, now: Duration) -> Node {
     let group = RaftGroup::new(state, Log::default(), Arc::default());
     let election = Election::new(context.config.timeouts);
     let (writes, leadership, freshness, reads, applier, trust, seal) = Default::default();
-    Node { context, group, writes, election, leadership, freshness, reads, applier, trust, seal }
+    Node {
+        context,
+        group,
+        writes,
+        election,
+        leadership,
+        freshness,
+        reads,
+        applier,
+        trust,
+        seal,
+        unconfirmed_cluster_reason: None,
+    }
 }
 
 pub(crate) fn boot_node(
@@ -199,6 +212,7 @@ pub(crate) fn boot_node(
         node.applier.discard_state(&mut node.context);
     }
     node.observe_group();
+    node.unconfirmed_cluster_reason = explain_unconfirmed_cluster(&node.context);
     match node.group.get_log_end_membership().find_name(node.context.sender.id) {
         Some(owner) if node.trust.get_condition().has_valid_id() && *owner != node.context.config.name => {
             Err(StartError::WrongName(owner.clone()))

@@ -33,6 +33,8 @@ pub(crate) struct Node {
     pub applier: Applier,
     pub trust: Trust,
     pub seal: SealState,
+    /// `explain_unconfirmed_cluster` as of the last maintenance, which follows every report. Each status needs it.
+    pub unconfirmed_cluster_reason: Option<String>,
 }
 
 impl Node {

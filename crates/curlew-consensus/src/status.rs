@@ -8,7 +8,7 @@ use curlew_types::{Epoch, LogIndex, Term};
 
 use crate::api::Status;
 use crate::applier::CheckpointNeed;
-use crate::cluster_match::{explain_cluster_ambiguity, explain_unconfirmed_cluster, is_cluster_gone};
+use crate::cluster_match::{explain_cluster_ambiguity, is_cluster_gone};
 use crate::message::Condition;
 use crate::node::Node;
 use crate::peers::join_names;
@@ -23,7 +23,7 @@ const RECOVER_COMMAND: &str = "curlew recover --accept-data-loss";
 pub(crate) fn build_status(node: &Node) -> Status {
     let Node { context, group, leadership, .. } = node;
     let has_data = node.get_own_history().is_some();
-    let may_serve = !has_data || explain_unconfirmed_cluster(context).is_none();
+    let may_serve = !has_data || node.unconfirmed_cluster_reason.is_none();
     let is_ambiguous = !has_data && explain_cluster_ambiguity(context).is_some();
     let membership = if is_ambiguous { Arc::default() } else { Arc::clone(context.peers.get_newest()) };
     let cluster_id = membership.find_cluster_id(&context.config.name);
@@ -83,7 +83,7 @@ pub(crate) fn explain_not_ready(node: &Node) -> Option<String> {
     let (name, newest) = (&context.config.name, context.peers.get_newest());
     let explain_cluster = node
         .get_own_history()
-        .map_or_else(|| explain_cluster_ambiguity(context), |_| explain_unconfirmed_cluster(context));
+        .map_or_else(|| explain_cluster_ambiguity(context), |_| node.unconfirmed_cluster_reason.clone());
     let add_majority = |reason: &str| format!("{reason}; {}", explain_missing_majority(node));
     Some(match node.trust.get_condition() {
         _ if is_removed(node) => "this node was removed from the cluster".to_owned(),

@@ -83,8 +83,8 @@ pub(crate) fn update_eligibility(node: &mut Node) {
     let (run_time, timeout) = (context.run_time, context.config.timeouts.stall);
     context.stalls.record_stall(context.now, Stall::WriteLatency, writes.get_pending_age(run_time));
     let is_disk_stalled = writes.is_disk_full() || writes.get_pending_age(run_time) >= timeout;
-    if is_disk_stalled || applier.is_stalled(context, group) || explain_unconfirmed_cluster(context).is_some()
-    {
+    node.unconfirmed_cluster_reason = explain_unconfirmed_cluster(context);
+    if is_disk_stalled || applier.is_stalled(context, group) || node.unconfirmed_cluster_reason.is_some() {
         election.record_stall(run_time);
     }
     let Some(leadership) = leadership else { return };
