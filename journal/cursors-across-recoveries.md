@@ -64,3 +64,11 @@ One backup that is restored twice skips to the same keys both times:
 
 Reproductions of earlier recovery bugs keep their checks. Their operator now passes `--lost`, readmits a returning member, and resolves two recoveries with `--from`.
 One simulator scenario asserted that its random load reached the size limit, which held for one schedule only. It now adds rounds until the load does.
+
+## What later checks found
+
+| Fault | Fix |
+|---|---|
+| A new cluster's first record now starts a random branch, so a cursor of only an epoch and a number named a branch without records, and one past the end got data. | In such a history that form names no branch. |
+| A sole survivor was ready in its retired epoch until it had applied the recovery's first entry, in 1 of 46 recoveries. | The router compares its version's epoch with that of consensus. |
+| `GET /v1/watch` takes no cursor, so an `EventSource` that reconnected to lost members showed their results. | The gateway checks the epoch of `Last-Event-ID`, like that of `hello`. |

@@ -41,7 +41,7 @@ pub(super) struct Connection {
     pub format: Format,
     pub features: Features,
     pub phase: Phase,
-    /// The `epoch` of its `hello`.
+    /// The `epoch` of its `hello`, or that of a watch's `Last-Event-ID`.
     pub previous_epoch: Option<Epoch>,
     pub identity: Identity,
     /// A WebSocket's remote address, by which the rate of an anonymous caller is limited.
@@ -244,6 +244,9 @@ impl Core {
             let lineage = self.upstream.get_lineage().filter(|lineage| lineage.epoch == frontier.epoch);
             match lineage.map(|lineage| lineage.check_epoch(epoch)) {
                 Some(Ok(())) => {}
+                Some(Err(error)) if connection.format == Format::EventStream => {
+                    return self.close_after_refusal(id, error);
+                }
                 Some(Err(error)) => return self.close_with_error(id, error, CloseCode::Policy),
                 // The stream is about to move to another epoch.
                 None => return self.disconnect(id, DisconnectReason::EpochChanged),

@@ -461,7 +461,9 @@ fn parse_watch_request(
     }
     let payload = parse_arguments("the parameter args", query.arguments.unwrap_or_default().as_bytes())?;
     let query = WatchedQuery { name, arguments: Arguments { payload, dialect: Dialect::Json }, after: None };
+    let last_cursor = parse_cursor("Last-Event-ID", get_header(request.headers(), "Last-Event-ID")?)?;
     Ok(Handover::WatchStream(WatchStreamRequest {
+        previous_epoch: last_cursor.map(|cursor| cursor.epoch),
         identity,
         query,
         is_chunked: request.version() > Version::HTTP_10,

@@ -146,7 +146,8 @@ impl Verifications {
                 }
                 Phase::Collecting { cursor, hashes } => {
                     let names = || members.iter().map(|member| &member.name);
-                    let mut missing = names().filter(|member| !hashes.contains_key(*member)).peekable();
+                    let awaited_names = members.iter().filter(|member| !member.lost).map(|member| &member.name);
+let mut missing = awaited_names.filter(|member| !hashes.contains_key(*member)).peekable();
                     if !is_overdue && missing.peek().is_some() {
                         missing
                             .for_each(|member| outbox.send(member, PeerMessage::GetHash { cursor: *cursor }));

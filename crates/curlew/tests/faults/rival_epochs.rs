@@ -72,11 +72,12 @@ async fn check_unknown_epoch(cluster: &Cluster<'_>, index: usize, cursor: Cursor
     let page =
         client.send_admin::<LogPage>(&AdminRequest::ReadLog { from: None, epoch: Some(cursor.epoch) }).await;
     assert!(matches!(&page, Err(HttpError::Refused(error)) if is_unknown_epoch(error)), "{page:?}");
-    for path in ["events?room=counter&", "log?"] {
+    for path in ["events?room=counter&", "log?", "watch/getCount?"] {
         let url = format!("{}/v1/{path}after={cursor}", cluster.nodes()[index].url());
         let request =
             reqwest::Client::builder().no_proxy().build()?.get(url).bearer_auth(cluster.mint_admin_token()?);
-        let body = request.timeout(TIMEOUT).send().await?.text().await?;
+        let body =
+            request.header("Last-Event-ID", cursor.to_string()).timeout(TIMEOUT).send().await?.text().await?;
         assert!(body.contains(r#":"unknown_epoch""#) && !body.contains(r#""seq""#), "{path}: {body}");
     }
     Ok(())

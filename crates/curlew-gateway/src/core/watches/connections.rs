@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::watch_link::WatchResponse;
-use curlew_types::{CallError, SystemCode};
+use curlew_types::{CallError, Epoch, SystemCode};
 use rand::Rng;
 use tungstenite::protocol::frame::coding::CloseCode;
 
@@ -28,6 +28,8 @@ pub struct WatchStreamRequest {
     pub identity: Identity,
     /// The query.
     pub query: WatchedQuery,
+    /// The epoch of the last event that the client has received.
+    pub previous_epoch: Option<Epoch>,
     /// As for an [`EventStreamRequest`](crate::core::EventStreamRequest).
     pub is_chunked: bool,
 }
@@ -36,6 +38,7 @@ impl Core {
     /// Adds a Server-Sent Events connection that watches a query. The core writes its whole HTTP response.
     pub fn open_watch_stream(&mut self, now: Duration, request: WatchStreamRequest) -> ConnectionId {
         let id = self.open_http_stream(now, request.identity, request.is_chunked);
+        self.connections[id].previous_epoch = request.previous_epoch;
         self.admit_connection(id);
         let watcher = Watcher { connection: id, frame_id: 0 };
         if self.connections[id].phase != Phase::Closing
