@@ -13,6 +13,13 @@ use serde::{Deserialize, Serialize};
 /// A file of [`SOURCES`], a text in it, and what replaces the first occurrence of that text.
 pub(crate) type SourceEdit = (&'static str, &'static str, &'static str);
 
+/// What a profile adds to the application.
+pub(crate) struct Extension {
+    /// The name and the text of a new file.
+    pub file: (&'static str, &'static str),
+    pub edits: &'static [SourceEdit],
+}
+
 /// Makes the access function of `zone` read its row of `zones`, and `drivers`, which most writes change.
 pub(crate) const TABLE_ACCESS_EDITS: &[SourceEdit] = &[
     (
@@ -38,8 +45,8 @@ pub(crate) fn edit_sources(edits: &[SourceEdit]) -> Vec<(&'static str, String)> 
     files
 }
 
-/// The number of rows that `listOpenJobs` returns at most.
-pub const OPEN_JOBS_PAGE_SIZE: usize = 20;
+/// The number of rows that `listOpenJobs` and `listDriverJobs` return at most.
+pub const JOBS_PAGE_SIZE: usize = 20;
 
 /// Returns a hash of `value` that is the same in every process of one binary.
 pub fn compute_hash(value: &impl Hash) -> u32 {

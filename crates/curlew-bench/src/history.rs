@@ -4,12 +4,13 @@
 //! delivery, so that a long run fits in memory. Times are microseconds on the run's [`Clock`](crate::Clock).
 
 use std::hash::Hash;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use curlew_types::{Position, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::app::{DriverId, DriverRow, JobId, JobRow, Room, ZoneId, compute_hash};
+pub use crate::live_queries::{WatchNotice, WatchRecord};
 
 /// A client's index: drivers first, in the order of their ids, and then the other clients.
 pub type ClientId = u32;
@@ -254,6 +255,8 @@ pub struct Listener {
     pub deliveries: Vec<Delivery>,
     /// Its gap notices, in order of arrival.
     pub gaps: Vec<GapNotice>,
+    /// If it watched a query for each room, what it was told of them, in order.
+    pub watch_records: Option<Vec<WatchRecord>>,
     /// Its outages, in order.
     pub outages: Vec<Outage>,
     /// How many of those were moves, in which the next connection was open before the last one closed.
@@ -331,6 +334,8 @@ pub struct History {
     pub final_pages: Vec<FinalPage>,
     /// Descriptions of frames that a correct cluster never sends to this workload.
     pub anomalies: Vec<String>,
+    /// If the clients had watches, the `limit` of `getZoneBoard`.
+    pub board_row_count: Option<u32>,
     /// The last record that seeded rows.
     pub seeded_seq: Seq,
     /// Every timeout due by this cluster time had time to run before the final read.
@@ -353,7 +358,13 @@ impl History {
         let listeners = self.listeners.iter_mut().flat_map(|listener| {
             let outages =
                 listener.outages.iter_mut().flat_map(|outage| [&mut outage.start_us, &mut outage.end_us]);
-            listener.deliveries.iter_mut().map(|delivery| &mut delivery.received_us).chain(outages)
+            let watches = listener.watch_records.iter_mut().flatten().map(|record| &mut record.received_us);
+            listener
+                .deliveries
+                .iter_mut()
+                .map(|delivery| &mut delivery.received_us)
+                .chain(outages)
+                .chain(watches)
         });
         let pages = self.final_pages.iter_mut().map(|page| &mut page.sent_us);
         writes.chain(listeners).chain(pages).for_each(|time_us| *time_us = convert_us(*time_us));
@@ -374,6 +385,7 @@ impl History {
         self.anomalies.append(&mut other.anomalies);
         self.isolations.append(&mut other.isolations);
         self.state_hashes.append(&mut other.state_hashes);
+        self.board_row_count = self.board_row_count.or(other.board_row_count);
         self.seeded_seq = self.seeded_seq.max(other.seeded_seq);
         self.due_by_ms = self.due_by_ms.max(other.due_by_ms);
     }
@@ -381,6 +393,11 @@ impl History {
     /// Returns whether `first_us` certainly precedes `second_us`, although two workers may have read them.
     pub fn is_before(&self, first_us: u64, second_us: u64) -> bool {
         first_us.saturating_add(2 * self.clock_error_us.unwrap_or(0)) < second_us
+    }
+
+    /// Returns the records at which the model has every row. A lagging node may answer from an earlier one.
+    pub(crate) fn get_known_seqs(&self) -> RangeInclusive<Seq> {
+        self.seeded_seq..=self.get_final_seq()
     }
 
     /// Returns the last record that the final read saw. Listeners were read up to it.

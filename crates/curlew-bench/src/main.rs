@@ -104,6 +104,9 @@ struct Arguments {
     /// Makes max-writes hold this rate instead of searching.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
     writes_per_s: Option<u32>,
+    /// The most open jobs, and the most drivers, in each zone's result in live-queries [default: 50].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    board_rows: Option<u32>,
     /// The nodes to start [default: 5].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     nodes: Option<std::num::NonZeroUsize>,
@@ -363,6 +366,7 @@ impl Arguments {
                 profile == Some(Profile::Overload),
             ),
             ("--kill-in-checkpoint", self.kill_in_checkpoint, profile == Some(Profile::Capacity)),
+            ("--board-rows", self.board_rows.is_some(), profile == Some(Profile::LiveQueries)),
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
@@ -432,6 +436,9 @@ impl Arguments {
                     sustained_calls_per_s: self.overload.sustained_calls_per_s,
                     retries_all: self.overload.retry_all,
                 }),
+                LoadShape::LiveQueries { board_row_count } => {
+                    LoadShape::LiveQueries { board_row_count: self.board_rows.unwrap_or(board_row_count) }
+                }
                 shape => self.writes_per_s.map_or(shape, LoadShape::Writes),
             },
             multiple: self.multiple.unwrap_or(1.0),

@@ -6,8 +6,8 @@ use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 
 use crate::app::Room;
-use crate::check::EventLog;
 use crate::check::streams::{OwedEvent, match_deliveries};
+use crate::check::{Cause, EventLog};
 use crate::history::{Change, ClientId, History, Listener, OutageCause, Outcome, Write};
 use crate::latency::{FAILURE_LATENCY_US, Latencies};
 
@@ -16,7 +16,7 @@ pub const LATE_THRESHOLD_US: u64 = 100_000;
 /// The finest resolution of a time series.
 pub const SLOT_US: u64 = 50_000;
 /// Each task has its own histogram, so there must be few.
-const MIN_LISTENERS_PER_TASK: usize = 64;
+pub const MIN_LISTENERS_PER_TASK: usize = 64;
 /// A stall that begins this long after a crash is no longer attributed to it.
 const CRASH_STALL_WINDOW_US: u64 = 5_000_000;
 
@@ -61,7 +61,12 @@ pub struct DeliveryMetrics {
 }
 
 impl DeliveryMetrics {
-    fn merge(mut self, other: Self) -> Self {
+    /// Creates empty metrics for an interval that begins at `start_us`.
+    pub fn new(start_us: u64) -> Self {
+        Self { start_us, ..Self::default() }
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
         self.all.merge(other.all);
         self.zone.merge(other.zone);
         self.driver.merge(other.driver);
@@ -85,14 +90,6 @@ pub struct WriteMetrics {
     pub committed_count: u64,
     pub rejected_count: u64,
     pub failed_count: u64,
-}
-
-/// The call or timeout that owes a delivery.
-#[derive(Clone, Copy)]
-struct Cause {
-    caller: Option<ClientId>,
-    scheduled_us: u64,
-    is_accept: bool,
 }
 
 /// A checked history, indexed for measuring.
@@ -143,26 +140,16 @@ impl<'a> Measurer<'a> {
     }
 
     pub fn measure_deliveries(&self, interval_us: &Range<u64>) -> DeliveryMetrics {
-        let create_metrics = || DeliveryMetrics { start_us: interval_us.start, ..DeliveryMetrics::default() };
+        let create_metrics = || DeliveryMetrics::new(interval_us.start);
         let mut listeners_by_room = HashMap::<Room, Vec<&Listener>>::new();
         for listener in &self.history.listeners {
             listener.rooms.iter().for_each(|room| listeners_by_room.entry(*room).or_default().push(listener));
         }
         let measure_listener = |mut metrics: DeliveryMetrics, listener| {
             for (OwedEvent { room, event }, delivery) in match_deliveries(self.history, self.log, listener) {
-                if interval_us.contains(&event.scheduled_us) {
+                if interval_us.contains(&event.cause.scheduled_us) {
                     let received_us = delivery.map(|delivery| delivery.received_us);
-                    self.count_delivery(
-                        &mut metrics,
-                        listener,
-                        room,
-                        Cause {
-                            caller: event.caller,
-                            scheduled_us: event.scheduled_us,
-                            is_accept: event.is_accept,
-                        },
-                        received_us,
-                    );
+                    self.count_delivery(&mut metrics, listener, room, event.cause, received_us);
                 }
             }
             metrics
@@ -175,8 +162,7 @@ impl<'a> Measurer<'a> {
             write.outcome.get_seq().is_none() && !self.log.unanswered_commits.contains(&write.change)
         };
         for write in self.list_writes(interval_us).filter(has_failed) {
-            let is_accept = matches!(write.change, Change::Accept(..));
-            let cause = Cause { caller: Some(write.client), scheduled_us: write.scheduled_us, is_accept };
+            let cause = Cause::from(write);
             let driver_room = match write.change {
                 Change::Accept(_, driver) | Change::Complete(_, driver) => Some(Room::Driver(driver)),
                 _ => None,
@@ -190,25 +176,26 @@ impl<'a> Measurer<'a> {
         metrics
     }
 
-    fn count_delivery(
+    /// Adds one delivery to `metrics`, and returns whether it was owed and late.
+    pub fn count_delivery(
         &self,
         metrics: &mut DeliveryMetrics,
         listener: &Listener,
         room: Room,
         Cause { caller, scheduled_us, is_accept }: Cause,
         received_us: Option<u64>,
-    ) {
+    ) -> bool {
         let class_count = match room {
             Room::Zone(_) => &mut metrics.zone,
             Room::Driver(_) => &mut metrics.driver,
-            Room::Archive => return,
+            Room::Archive => return false,
         };
         metrics.delivered_count += u64::from(received_us.is_some());
         let latency_us = received_us.map(|received_us| received_us.saturating_sub(scheduled_us));
         let owed_us = scheduled_us..scheduled_us + latency_us.unwrap_or(u64::MAX).min(LATE_THRESHOLD_US);
         let ends = [Some(listener), caller.and_then(|caller| self.clients.get(&caller).copied())];
         if ends.iter().flatten().any(|client| client.was_unhealthy(owed_us.clone())) {
-            return;
+            return false;
         }
         let is_late = latency_us.is_none_or(|latency_us| latency_us > LATE_THRESHOLD_US);
         class_count.add(is_late);
@@ -224,6 +211,7 @@ impl<'a> Measurer<'a> {
             Some(latency_us) => metrics.latencies.record_duration(latency_us),
             None => metrics.latencies.record_failures(1),
         }
+        is_late
     }
 
     /// Returns how long after their due times the timeouts ran that were due in `interval_us`.

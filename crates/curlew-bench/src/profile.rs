@@ -11,6 +11,7 @@ use crate::affinity::{Confinement, count_cores_per_node, start_on_cores};
 use crate::checkpoints::is_writing_checkpoint;
 use crate::cluster::{POLL_INTERVAL, RECOVERY_TIMEOUT, find_leader};
 use crate::error::require_option;
+use crate::live_queries::DEFAULT_BOARD_ROW_COUNT;
 use crate::run::watch_for_exits;
 use crate::seed_cache::start_seeded_cluster;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
@@ -36,6 +37,8 @@ const WIPE_FRACTION: f64 = 0.6;
 const RETAINED_BYTES_PER_PAUSED_WRITE: f64 = 40.0;
 /// The part of `gps`'s duration for which a follower is down.
 const GPS_RESTART_FRACTION: f64 = 1.0 / 3.0;
+/// The part of `live-queries`' duration after which a follower is killed.
+const FOLLOWER_KILL_FRACTION: f64 = 0.75;
 /// Gateways within the nodes would share their confinement.
 const MIN_OVERLOAD_GATEWAY_COUNT: u32 = 2;
 const HOT_LISTENER_COUNT: f64 = 50_000.0;
@@ -71,6 +74,8 @@ pub enum Profile {
     TimerBurst,
     /// The peak load, and one room with 50,000 listeners of 500 events a second, a tenth of them stalled.
     HotRoom,
+    /// The peak load, while every client watches queries. A follower is killed and left down.
+    LiveQueries,
 }
 
 /// How to run a profile's own cluster. The defaults suit the profile and the workload.
@@ -146,6 +151,7 @@ impl Profile {
             Self::Locations => (LoadShape::Locations, 60),
             Self::Overload => (LoadShape::Overload(Overload::default()), 90),
             Self::RollingRestart | Self::CatchUp | Self::HotRoom => (LoadShape::Steady, 600),
+            Self::LiveQueries => (LoadShape::LiveQueries { board_row_count: DEFAULT_BOARD_ROW_COUNT }, 60),
             Self::TimerBurst => (LoadShape::TimerBurst, 60),
         };
         let listener_count = (HOT_LISTENER_COUNT * scale).round() as u32;
@@ -176,9 +182,10 @@ impl Profile {
             options.action.as_ref().is_none_or(|(_, delay)| *delay < workload.duration),
             format!("the action is due after the load, expected within {:?}", workload.duration),
         )?;
+        let kills_follower = self == Self::LiveQueries && options.kill_count.is_none();
         let mut config = options.build_cluster_config(curlew_binary);
         require_option(
-            config.node_count >= MIN_FAULT_TOLERANT_SIZE || !has_own_faults,
+            config.node_count >= MIN_FAULT_TOLERANT_SIZE || !(has_own_faults || kills_follower),
             format!(
                 "nodes is {}, expected {MIN_FAULT_TOLERANT_SIZE} or more for the profile's faults",
                 config.node_count
@@ -225,6 +232,11 @@ impl Profile {
                     Self::Overload => confine_nodes(cluster, timeline, node_core_count).await,
                     Self::Gps => keep_follower_down(cluster, timeline).await,
                     Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
+                    Self::LiveQueries if kills_follower => {
+                        timeline.sleep_until_fraction(FOLLOWER_KILL_FRACTION).await;
+                        let index = find_follower(cluster, timeline, 1).await?;
+                        keep_node_down(cluster, timeline, index).await
+                    }
                     _ => kill_nodes(cluster, timeline, kill_count, options).await,
                 }
             };
@@ -322,7 +334,7 @@ async fn find_follower(
     Ok((leader_index + offset) % cluster.nodes().len())
 }
 
-/// Kills the leader midway, and restarts it only after the load, so that its state can be compared.
+/// Kills the leader midway, and leaves it down during the load.
 async fn keep_leader_down(
     cluster: &mut LocalCluster,
     timeline: &Timeline,
@@ -340,6 +352,15 @@ async fn keep_leader_down(
         )?;
         tokio::time::sleep(POLL_INTERVAL).await;
     };
+    keep_node_down(cluster, timeline, index).await
+}
+
+/// Kills the node at `index`, and restarts it only after the load, so that its state can be compared.
+async fn keep_node_down(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    index: usize,
+) -> Result<(), BenchError> {
     timeline.record_crash();
     cluster.nodes_mut()[index].kill()?;
     timeline.sleep_until_fraction(1.0).await;

@@ -218,6 +218,10 @@ impl<'a> Run<'a> {
         workers.run_phase("seeding live jobs", Command::SeedLiveJobs { live_origin_ms }).await?;
         let dataset = Dataset::new(DatasetSpec { live_origin_ms, ..spec });
 
+        if let LoadShape::LiveQueries { board_row_count } = workload.shape {
+            workers.run_phase("starting watches", Command::StartWatches { board_row_count }).await?;
+        }
+
         let deletions_per_ms = workload.get_creation_rate() * DELETION_RATE_FACTOR / 1_000.0;
         let interval_ms =
             (MAX_DELETION_BATCH_SIZE / deletions_per_ms).round().clamp(1.0, MAX_DELETION_INTERVAL_MS);

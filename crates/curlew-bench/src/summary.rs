@@ -14,6 +14,7 @@ use crate::fault_cost::{FAULT_WINDOW_US, compute_fault_costs, detect_leader_fail
 use crate::history::Listener;
 use crate::interference::InterferenceSummary;
 use crate::latency::Latencies;
+use crate::live_queries::summary::WatchSummary;
 use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
 use crate::overload::OverloadSummary;
 use crate::search::SearchStep;
@@ -142,6 +143,7 @@ pub struct Summary {
     pub election_count: usize,
     pub gap_count: usize,
     pub server_cores: Option<f64>,
+    pub node_cores: Option<f64>,
     pub class_cores: BTreeMap<ProcessClass, f64>,
     pub max_rss_bytes: Option<u64>,
     pub steady_rss_bytes: Option<u64>,
@@ -165,6 +167,8 @@ pub struct Summary {
     pub interference_steps: Vec<InterferenceSummary>,
     #[serde(flatten)]
     pub overload: Option<OverloadSummary>,
+    #[serde(flatten)]
+    pub watches: Option<WatchSummary>,
     #[serde(skip)]
     pub violations: Violations,
 }
@@ -242,6 +246,7 @@ impl Summary {
             observations.crashes_us.clone()
         };
         let costs = compute_fault_costs(&deliveries, &interval_us, &crashes_us);
+        let before_faults_us = interval_us.start..*crashes_us.first().unwrap_or(&interval_us.end);
         let is_capacity = workload.shape == LoadShape::Capacity;
         let (max_stall_us, crash_stalls_us) = measurer.measure_stalls_us(&interval_us, &crashes_us);
         let mut sorted_stalls_us = crash_stalls_us.clone();
@@ -275,6 +280,8 @@ impl Summary {
                 findings.violations.count_all() == 0
                     && meets_capacity_rule(&deliveries, &interval_us, &crashes_us)
             }),
+            node_cores: observations.threads.sum_node_cores(&before_faults_us),
+            watches: WatchSummary::new(&results.history, &findings.event_log, &interval_us, &crashes_us),
             class_cores: observations.threads.sum_class_cores(&interval_us),
             thread_cores: observations.threads.list_busy_threads(&interval_us),
             worker_cores: round_cores(results.worker_cores.iter().sum()),

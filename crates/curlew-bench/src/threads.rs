@@ -162,6 +162,13 @@ impl ThreadUsage {
         Some(round_cores(process_cores? + kernel_cores.unwrap_or(0.0)))
     }
 
+    /// Returns the cores that the local nodes used together in `interval_us`.
+    pub fn sum_node_cores(&self, interval_us: &Range<u64>) -> Option<f64> {
+        let cores = self.sum_class_cores(interval_us);
+        let follower_cores = cores.get(&ProcessClass::Follower).unwrap_or(&0.0);
+        Some(round_cores(cores.get(&ProcessClass::Leader)? + follower_cores))
+    }
+
     /// Returns the cores that each class used in `interval_us`.
     pub fn sum_class_cores(&self, interval_us: &Range<u64>) -> BTreeMap<ProcessClass, f64> {
         let mut cores = BTreeMap::new();

@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::app::{SourceEdit, TABLE_ACCESS_EDITS, edit_sources};
+use crate::app::{Extension, SourceEdit, TABLE_ACCESS_EDITS, edit_sources};
 use crate::dataset::DatasetSpec;
 use crate::error::require_option;
 use crate::overload::OVERLOAD_FACTORS;
 use crate::pool::PoolOptions;
 use crate::worker::LoadPlan;
 use crate::worker::traffic::{CREATE_SHARE, LoadStep};
-use crate::{BenchError, BroadcastSpec, Overload, interference};
+use crate::{BenchError, BroadcastSpec, Overload, interference, live_queries};
 
 const FULL_ROW_COUNT: f64 = 60e6;
 const FULL_TASK_COUNT: f64 = 400e3;
@@ -63,6 +63,11 @@ pub enum LoadShape {
     Overload(Overload),
     /// Other clients make slow and large mutations.
     Interference,
+    /// Every driver watches its jobs, and every dashboard a join of each zone's open jobs and drivers.
+    LiveQueries {
+        /// The most open jobs, and the most drivers, in one zone's result.
+        board_row_count: u32,
+    },
     /// Nothing, but the summary says whether the run meets the rule of the capacity.
     Capacity,
     /// There is no warm-up, and the load ends when the fault injector returns, or else after the duration.
@@ -133,11 +138,13 @@ impl Workload {
     /// Returns the name and the text of each file of its application, after `later_edits`.
     pub(crate) fn build_sources(&self, later_edits: &[SourceEdit]) -> Vec<(&'static str, String)> {
         let access_edits = if self.has_table_access { TABLE_ACCESS_EDITS } else { &[] };
-        if self.shape != LoadShape::Interference {
-            return edit_sources(&[access_edits, later_edits].concat());
-        }
-        let mut sources = edit_sources(&[access_edits, &[interference::SOURCE_EDIT], later_edits].concat());
-        sources.push((interference::SOURCE_FILE.0, interference::SOURCE_FILE.1.to_owned()));
+        let Extension { file: (name, text), edits } = match self.shape {
+            LoadShape::Interference => interference::EXTENSION,
+            LoadShape::LiveQueries { .. } => live_queries::EXTENSION,
+            _ => return edit_sources(&[access_edits, later_edits].concat()),
+        };
+        let mut sources = edit_sources(&[access_edits, edits, later_edits].concat());
+        sources.push((name, text.to_owned()));
         sources
     }
 

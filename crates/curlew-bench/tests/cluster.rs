@@ -219,6 +219,21 @@ fn interference_runs_each_kind_beside_the_dispatch_traffic() {
 }
 
 #[test]
+fn live_queries_are_right_through_the_death_of_a_follower_or_the_leader() {
+    for flags in ["", "--gateways 2 --kills 1 --board-rows 5 --worker-processes"] {
+        let summary = run_benchmark(&format!(
+            "live-queries {SMALL_SIZE} --calls-per-s 1000 --duration-s 4 --nodes 3 {flags}"
+        ));
+        assert_eq!(summary["unchecked_count"], 0, "{summary}");
+        assert!(summary["watch_count"].as_u64() >= Some(147 + 3 * 4), "{summary}");
+        assert!(summary["watch_recovery_ms"][0].is_number(), "{summary}");
+        for name in ["watch_late_share_zone", "watch_late_share_driver", "watch_p99_ms"] {
+            assert!(summary[name].is_number(), "{name} is missing from {summary}");
+        }
+    }
+}
+
+#[test]
 fn gps_multiplies_the_calls_while_a_node_is_down() {
     let summary = run_benchmark(&format!("gps {SMALL_SIZE} --calls-per-s 100 --duration-s 3 --nodes 3"));
     assert!(summary["writes_per_s"].as_f64() > Some(120.0), "{summary}");

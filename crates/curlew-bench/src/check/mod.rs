@@ -13,9 +13,10 @@ pub(crate) mod tests;
 
 pub use curlew_checker::{ViolationKind, Violations};
 
-pub(crate) use self::replay::{CommittedEvent, EventLog};
+pub(crate) use self::replay::{Cause, CommittedEvent, EventLog};
 use crate::dataset::Dataset;
 use crate::history::History;
+use crate::live_queries::check::check_watches;
 
 /// The checker's findings.
 pub struct HistoryFindings {
@@ -47,9 +48,10 @@ pub fn check_history(dataset: &Dataset, history: &History) -> HistoryFindings {
         order::check_isolations(history, &records, &mut violations);
         replay::replay_records(dataset, history, &records, &mut violations)
     };
-    let ((event_log, unchecked_count), ()) =
+    let ((event_log, mut unchecked_count), ()) =
         rayon::join(replay_history, || order::check_write_order(history, &mut order_violations));
     violations.merge(order_violations);
     streams::check_listeners(history, &event_log, &mut violations);
+    unchecked_count += check_watches(history, &event_log, &mut violations);
     HistoryFindings { violations, unchecked_count, event_log }
 }

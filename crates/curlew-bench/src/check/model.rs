@@ -5,8 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::HashMap;
 
 use crate::app::{
-    DeletedEvent, DriverId, JobEvent, JobId, JobPhase, MovedEvent, OPEN_JOBS_PAGE_SIZE, Room, ZoneId,
-    compute_hash,
+    DeletedEvent, DriverId, JOBS_PAGE_SIZE, JobEvent, JobId, JobPhase, MovedEvent, Room, ZoneId, compute_hash,
 };
 use crate::dataset::{Dataset, DriverState, JobState};
 use crate::history::{Change, Digest, ReadTarget, Rejection, Write};
@@ -84,6 +83,18 @@ impl<'a> Model<'a> {
             .filter(|(_, state)| state.phase.is_live())
     }
 
+    /// Returns the id and the driver of each job up to `through` that has a driver.
+    pub fn list_job_drivers(&self, through: JobId) -> impl Iterator<Item = (JobId, DriverId)> {
+        let seeded_ids = (self.deleted_through + 1..self.dataset.get_live_job_ids().start)
+            .take_while(move |id| *id <= through);
+        let ids = seeded_ids.chain(self.job_ids.range(..=through).copied());
+        ids.filter_map(|id| Some((id, self.get_job(id)?.driver?)))
+    }
+
+    pub fn get_driver(&self, id: DriverId) -> DriverState {
+        self.drivers[id.0 as usize]
+    }
+
     /// Returns the result of a query.
     pub fn read_target(&self, target: ReadTarget) -> Digest {
         self.capture_result(target).compute_digest(self.dataset)
@@ -101,7 +112,7 @@ impl<'a> Model<'a> {
             }
             ReadTarget::OpenJobs(zone) => self.open_jobs_by_zone.get(zone as usize).map(|jobs| {
                 CapturedResult::Known(Digest::from_list(
-                    jobs.iter().map(|(_, digest)| *digest).take(OPEN_JOBS_PAGE_SIZE),
+                    jobs.iter().map(|(_, digest)| *digest).take(JOBS_PAGE_SIZE),
                 ))
             }),
         };

@@ -11,7 +11,8 @@ use super::order::Record;
 use super::{ViolationKind, Violations};
 use crate::app::{DriverId, JobId, Room};
 use crate::dataset::Dataset;
-use crate::history::{Change, ClientId, Digest, FinalPage, History, Outcome, Read, ReadTarget, Table};
+use crate::history::{Change, ClientId, Digest, FinalPage, History, Outcome, Read, ReadTarget, Table, Write};
+use crate::live_queries::model::{ExpectedResults, WatchModel};
 
 /// The reads that are compared together, on all cores.
 const READ_BATCH_SIZE: usize = 1 << 16;
@@ -22,12 +23,25 @@ pub(crate) struct CommittedEvent {
     pub position: Position,
     /// The hash of its name and data, or `None` if unseen changes may have affected them.
     pub hash: Option<u32>,
+    pub cause: Cause,
+}
+
+/// The call or task that owes a delivery.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Cause {
     /// The call's scheduled send time, or the task's due time.
     pub scheduled_us: u64,
     /// The caller, or `None` for a task.
     pub caller: Option<ClientId>,
-    /// Whether `acceptJob` emitted it.
+    /// Whether the call is `acceptJob`.
     pub is_accept: bool,
+}
+
+impl From<&Write> for Cause {
+    fn from(write: &Write) -> Self {
+        let is_accept = matches!(write.change, Change::Accept(..));
+        Self { scheduled_us: write.scheduled_us, caller: Some(write.client), is_accept }
+    }
 }
 
 /// Everything that the model emitted up to the final read.
@@ -41,6 +55,8 @@ pub(crate) struct EventLog {
     pub timeouts_ms: Vec<(u64, u64)>,
     /// The rooms whose listeners all got gap notices, so that their events may not all be known.
     pub unseen_rooms: HashSet<Room>,
+    /// Empty unless the clients had watches.
+    pub watch_results: ExpectedResults,
 }
 
 /// A read whose comparison waits for a batch.
@@ -55,6 +71,7 @@ struct Replay<'a> {
     dataset: &'a Dataset,
     pending_reads: Vec<PendingRead<'a>>,
     model: Model<'a>,
+    watches: Option<WatchModel<'a>>,
     violations: &'a mut Violations,
     log: EventLog,
     unchecked_count: u64,
@@ -72,6 +89,7 @@ pub fn replay_records(
         dataset,
         pending_reads: Vec::new(),
         model: Model::new(dataset),
+        watches: history.board_row_count.map(|row_count| WatchModel::new(dataset, row_count)),
         violations,
         log,
         unchecked_count: 0,
@@ -95,6 +113,7 @@ pub fn replay_records(
     }
     replay.compare_pending_reads();
     replay.check_due_timeouts(history.due_by_ms);
+    replay.log.watch_results = replay.watches.as_ref().map(WatchModel::compute_results).unwrap_or_default();
     (replay.log, replay.unchecked_count)
 }
 
@@ -257,6 +276,14 @@ impl<'a> Replay<'a> {
             None => {}
         }
 
+        let due_ms = if let Change::Expire(_, due_ms) = change { Some(due_ms) } else { None };
+        let task_cause = Cause { scheduled_us: due_ms.unwrap_or(at_ms) * 1_000, ..Cause::default() };
+        let cause = write.map_or(task_cause, Cause::from);
+        if let (Change::DeleteThrough(through), Some(watches)) = (change, &mut self.watches) {
+            for (id, driver) in self.model.list_job_drivers(through) {
+                watches.delete_job(seq, cause, id, driver);
+            }
+        }
         let Some(effects) = self.model.apply_change(change, write, at_ms) else { return };
         match outcome {
             Some(Outcome::Committed { row, .. }) if row != effects.row => {
@@ -266,19 +293,28 @@ impl<'a> Replay<'a> {
             Some(Outcome::Unknown) => drop(self.log.unanswered_commits.insert(change)),
             _ => {}
         }
-        let due_ms = if let Change::Expire(_, due_ms) = change { Some(due_ms) } else { None };
         self.log.timeouts_ms.extend(due_ms.map(|due_ms| (due_ms, at_ms)));
         let hash = self.is_exact(target).then_some(effects.event_hash);
-        let scheduled_us = write.map_or(due_ms.unwrap_or(at_ms) * 1_000, |write| write.scheduled_us);
         for (index, room) in (0..).zip(effects.rooms.into_iter().flatten()) {
-            let (position, caller) = (Position { seq, index }, write.map(|write| write.client));
-            self.log.rooms.entry(room).or_default().push(CommittedEvent {
-                position,
-                hash,
-                scheduled_us,
-                caller,
-                is_accept: matches!(change, Change::Accept(..)),
-            });
+            let event = CommittedEvent { position: Position { seq, index }, hash, cause };
+            self.log.rooms.entry(room).or_default().push(event);
+        }
+        self.update_watches(seq, cause, target);
+    }
+
+    /// Passes on the rows that the record `seq` has just changed: `target`, and a job's driver.
+    fn update_watches(&mut self, seq: Seq, cause: Cause, target: ReadTarget) {
+        let Some(watches) = &mut self.watches else { return };
+        let driver = match target {
+            ReadTarget::Job(id) if let Some(job) = self.model.get_job(id) => {
+                watches.update_job(seq, cause, id, job);
+                job.driver
+            }
+            ReadTarget::Driver(id) => Some(id),
+            _ => None,
+        };
+        if let Some(id) = driver {
+            watches.update_driver(seq, cause, id, self.model.get_driver(id));
         }
     }
 }

@@ -2,11 +2,13 @@
 //!
 //! The valid history is written out row by row, without the checker's model.
 
+use std::collections::BTreeMap;
+
 use curlew_types::{Position, Seq};
 
 use super::ViolationKind::{self, *};
 use super::check_history;
-use crate::app::{DriverId, JobEvent, JobId, JobPhase, MovedEvent, Room, compute_hash};
+use crate::app::{DriverId, DriverRow, JobEvent, JobId, JobPhase, JobRow, MovedEvent, Room, compute_hash};
 use crate::dataset::{Dataset, DatasetSpec, DriverState, JobState};
 use crate::history::*;
 
@@ -40,6 +42,8 @@ pub(crate) struct Scenario {
     pub history: History,
     jobs: [Option<JobState>; 6],
     drivers: [DriverState; 2],
+    /// The seeded rows, and those after each record that changed some.
+    rows_by_seq: BTreeMap<u64, (Vec<JobRow>, Vec<DriverRow>)>,
 }
 
 impl Scenario {
@@ -67,7 +71,21 @@ impl Scenario {
             ..History::default()
         };
         let jobs = std::array::from_fn(|id| dataset.get_seeded_job(id as JobId).map(|(state, _)| state));
-        Self { jobs, drivers: [dataset.get_seeded_driver(); 2], dataset, history }
+        let drivers = [dataset.get_seeded_driver(); 2];
+        let mut scenario = Self { jobs, drivers, dataset, history, rows_by_seq: BTreeMap::new() };
+        scenario.save_rows(0);
+        scenario
+    }
+
+    fn save_rows(&mut self, seq: u64) {
+        let jobs = (0..).zip(self.jobs).filter_map(|(id, job)| Some(self.dataset.build_job_row(id, &job?)));
+        let drivers = [ANN, BOB].map(|id| self.dataset.build_driver_row(id, &self.drivers[id.0 as usize]));
+        self.rows_by_seq.insert(seq, (jobs.collect(), drivers.into()));
+    }
+
+    /// Returns all rows at `seq`, in order of id.
+    pub fn list_rows(&self, seq: u64) -> &(Vec<JobRow>, Vec<DriverRow>) {
+        self.rows_by_seq.range(..=seq).next_back().unwrap().1
     }
 
     /// Returns a valid history with every kind of change up to seq 11, without its final read.
@@ -176,6 +194,7 @@ impl Scenario {
     }
 
     fn emit_event(&mut self, seq: u64, rooms: &[Room], change: Change, hash: u32) {
+        self.save_rows(seq);
         for (index, room) in (0..).zip(rooms) {
             let event_index = self.history.events.len() as u32;
             let position = Position { seq: Seq(seq), index };
@@ -217,7 +236,7 @@ impl Scenario {
             } += 1;
             rooms.push(Room::Driver(driver_id));
         }
-        let crate::app::JobRow { revision, driver_id, lat, lng, deadline_ms, .. } = row;
+        let JobRow { revision, driver_id, lat, lng, deadline_ms, .. } = row;
         let event = JobEvent { job_id: id, revision, driver_id, lat, lng, deadline_ms, at_ms };
         self.emit_event(seq, &rooms, change, compute_hash(&(row.state.get_event_name(), event)));
         Digest::from_job(&row)
@@ -260,7 +279,7 @@ impl Scenario {
         *driver =
             DriverState { revision: driver.revision + 1, sampled_at_ms, updated_at_ms: at_ms, ..*driver };
         let row = self.dataset.build_driver_row(driver_id, driver);
-        let crate::app::DriverRow { revision, lat, lng, heading_degrees, .. } = row;
+        let DriverRow { revision, lat, lng, heading_degrees, .. } = row;
         let event = MovedEvent { driver_id, revision, lat, lng, heading_degrees, sampled_at_ms, at_ms };
         self.emit_event(
             seq,
@@ -297,7 +316,7 @@ impl Scenario {
 }
 
 #[track_caller]
-fn assert_violations(scenario: &Scenario, expected: &[ViolationKind]) {
+pub(crate) fn assert_violations(scenario: &Scenario, expected: &[ViolationKind]) {
     let violations = check_history(&scenario.dataset, &scenario.history).violations;
     assert_eq!(violations.counts.keys().copied().collect::<Vec<_>>(), expected, "{violations}");
 }

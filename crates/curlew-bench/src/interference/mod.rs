@@ -7,15 +7,16 @@ use rand::distr::{Alphanumeric, SampleString};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::app::{SourceEdit, encode_arguments};
+use crate::app::{Extension, encode_arguments};
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::latency::Latencies;
 use crate::measure::Measurer;
 use crate::{BenchError, Clock};
 
-pub(crate) const SOURCE_FILE: (&str, &str) = ("interference.ts", include_str!("interference.ts"));
-pub(crate) const SOURCE_EDIT: SourceEdit =
-    ("app.ts", "export {", "export * from \"./interference\";\nexport {");
+pub(crate) const EXTENSION: Extension = Extension {
+    file: ("interference.ts", include_str!("interference.ts")),
+    edits: &[("app.ts", "export {", "export * from \"./interference\";\nexport {")],
+};
 
 const ROLE: &str = "dispatcher";
 const SUBJECT_COUNT: u64 = 1_000;

@@ -102,11 +102,14 @@ pub fn decode_read(target: ReadTarget, reply: &Reply) -> Result<Option<Digest>, 
             .map(|row: Option<JobRow<&str>>| row.as_ref().map_or(Digest::MISSING, Digest::from_job)),
         ReadTarget::Driver(_) => (payload.to_value())
             .map(|row: Option<DriverRow<&str>>| row.as_ref().map_or(Digest::MISSING, Digest::from_driver)),
-        ReadTarget::OpenJobs(_) => payload
-            .to_value()
-            .map(|rows: Vec<JobRow<&str>>| Digest::from_list(rows.iter().map(Digest::from_job))),
+        ReadTarget::OpenJobs(_) => decode_job_list(payload),
     };
     digest.map(Some).map_err(|error| error.to_string())
+}
+
+/// Returns the digest of a list of job rows.
+pub fn decode_job_list(payload: &Payload) -> Result<Digest, ValueError> {
+    payload.to_value().map(|rows: Vec<JobRow<&str>>| Digest::from_list(rows.iter().map(Digest::from_job)))
 }
 
 /// Interprets an event, or describes why the application cannot have emitted it.

@@ -31,6 +31,7 @@ use crate::history::{
     Change, ClientId, Delivery, EventCache, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome,
     Read, ReadTarget, Write,
 };
+use crate::live_queries::watcher::Watcher;
 use crate::search::MAX_WRITE_P99_US;
 use crate::valkey::link::{ConnectionPool, ValkeyLink};
 
@@ -82,6 +83,7 @@ struct Connection {
     subscription: Option<RequestId>,
     /// A second join of one room, made only to advance the stream's cursor.
     probe: Option<RequestId>,
+    watcher: Option<Box<Watcher>>,
     /// In order of their ids.
     pending_calls: VecDeque<(RequestId, PendingCall)>,
     known_seq: Seq,
@@ -226,6 +228,7 @@ impl Clients {
             is_away: false,
             subscription: None,
             probe: None,
+            watcher: None,
             pending_calls: VecDeque::with_capacity(1),
             known_seq: Seq(0),
             delivery_count: 0,
@@ -332,6 +335,36 @@ impl Clients {
         behind_count
     }
 
+    /// Makes connection `index` watch the query of each of its rooms.
+    pub fn start_watches(&mut self, index: usize, board_row_count: u32) -> Result<(), CallError> {
+        let connection = &mut self.connections[index];
+        let Link::Curlew(driver) = &mut connection.link else { unreachable!("the peer has no watches") };
+        let (now, rooms) = (driver.now(), &connection.listener.rooms);
+        connection.watcher = Watcher::start(driver.core_mut(), now, rooms, board_row_count)?.map(Box::new);
+        connection.waker.wake_by_ref();
+        Ok(())
+    }
+
+    /// Counts the clients that have a watch which is not live at `seq` or later.
+    pub fn count_watchers_behind(&self, seq: Seq) -> usize {
+        let watchers = self.connections.iter().filter_map(|connection| connection.watcher.as_ref());
+        watchers.filter(|watcher| !watcher.has_reached(seq)).count()
+    }
+
+    /// Asks for the cursor of the watches that are not known to have reached `seq`, and counts their clients.
+    pub fn probe_watches(&mut self, seq: Seq) -> usize {
+        let behind = self.connections.iter_mut().filter_map(|Connection { link, watcher, waker, .. }| {
+            let Link::Curlew(driver) = link else { return None };
+            Some((driver, watcher.as_mut().filter(|watcher| !watcher.has_reached(seq))?, waker))
+        });
+        for (driver, watcher, waker) in behind.take(MAX_OPENING_COUNT) {
+            let now = driver.now();
+            watcher.send_probe(driver.core_mut(), now);
+            waker.wake_by_ref();
+        }
+        self.count_watchers_behind(seq)
+    }
+
     pub fn take_new_answers(&mut self) -> impl Iterator<Item = &Write> {
         self.new_answers.drain(..).map(|index| &self.results.history.writes[index])
     }
@@ -350,6 +383,8 @@ impl Clients {
         }
         for connection in &mut self.connections {
             connection.listener.deliveries.reserve_exact(connection.delivery_count);
+            connection.listener.watch_records =
+                connection.watcher.take().map(|watcher| watcher.into_records());
             connection.listener.last_node = connection.node;
         }
         for (index, delivery) in self.deliveries {
@@ -432,7 +467,14 @@ impl Clients {
                     connection.link.get_core().map_or(0, |core| core.endpoint_index()) as NodeIndex;
                 connection.start_outage(OutageCause::Server, now_us);
             }
-            Notification::Watches { .. } => {}
+            Notification::Watches { live_cursor, items } => {
+                let live_seq = live_cursor.map(|cursor| cursor.position.seq);
+                if let (Some(watcher), Some(core)) = (&mut connection.watcher, connection.link.get_core())
+                    && let Err(description) = watcher.record_items(core, live_seq, items, now_us)
+                {
+                    self.record_anomaly(index, format_args!("{description}"));
+                }
+            }
             Notification::Moved { endpoint_index } => {
                 connection.node = endpoint_index as NodeIndex;
                 connection.listener.move_count += 1;
@@ -479,6 +521,9 @@ impl Clients {
         }
         match kind {
             CallKind::Write(write_index) => {
+                if let (Some(watcher), Some(seq)) = (&mut connection.watcher, reply.seq()) {
+                    watcher.record_mutation_reply(seq, received_us);
+                }
                 let write = &mut self.results.history.writes[write_index];
                 (write.received_us, write.node) = (received_us, connection.node);
                 let change = write.change;

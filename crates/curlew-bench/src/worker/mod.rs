@@ -6,12 +6,12 @@
 pub(crate) mod calls;
 mod clients;
 mod link;
+mod messages;
 pub(crate) mod tables;
 mod ticks;
 pub(crate) mod traffic;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -24,17 +24,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use self::clients::Clients;
+pub(crate) use self::messages::{Command, Counters, LoadPlan, Watermarks, WorkerResults};
 use self::tables::Tables;
 use self::ticks::{CpuMeter, MIN_TICKED_CALLS_PER_S, Ticker};
 use self::traffic::{Action, LoadStep, ScheduledAction, Traffic};
 use crate::BenchError;
-use crate::app::{DriverId, JobId, Room};
+use crate::app::{DriverId, Room};
 use crate::clock::{Clock, SendTimer};
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
 use crate::dataset::{Dataset, DatasetSpec};
-use crate::goodput::Goodput;
-use crate::history::{ClientId, EventCache, History, Outcome};
-use crate::latency::Latencies;
+use crate::history::{ClientId, Outcome};
 use crate::pool::{Assignment, PROGRESS_INTERVAL_US, Report, WorkerContext, WorkerKind};
 use crate::workload::MAX_SOCKETS_PER_PROCESS;
 
@@ -44,8 +43,6 @@ const TURN_SIZE: usize = 64;
 pub(crate) const MAX_OPENING_COUNT: usize = 200;
 /// How long no overdue timeout must have fired before the backlog of tasks counts as empty.
 const TASK_QUIET_PERIOD_US: u64 = 2_000_000;
-/// The distinct messages of failed calls that are counted.
-const MAX_FAILURE_MESSAGES: usize = 16;
 /// A search's step ends once this much of its load is unsent or unanswered, because it has failed.
 const MAX_SEARCH_BACKLOG_S: f64 = 0.3;
 /// A long step may still pass after such a backlog, so it has this share of its load as the limit.
@@ -82,132 +79,6 @@ impl Partition {
     /// Returns the number of members below the member `id`.
     pub fn get_offset(self, id: u32) -> usize {
         (id / self.count) as usize
-    }
-}
-
-/// When the load runs.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LoadPlan {
-    pub step: LoadStep,
-    /// The steps that follow it without a pause.
-    pub later_steps: Vec<LoadStep>,
-    pub measured_us: Range<u64>,
-    /// The time before a hot room starts, with which the measured time is compared.
-    pub baseline_us: Option<Range<u64>>,
-    /// Whether the step belongs to a search: it ends early if it fails, and waits for its answers.
-    pub is_search: bool,
-    /// Whether [`Command::RunLoad`] is answered at once, and the load goes on until [`Command::Drain`].
-    pub ends_with_faults: bool,
-    /// Whether the results include the goodput over time.
-    pub records_goodput: bool,
-    /// When a fifth of the clients lose their connections.
-    pub mass_disconnect_us: Option<u64>,
-}
-
-/// A phase of the run. The coordinator sends them in this order, each after all workers finished the last.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Command {
-    SeedStaticRows,
-    /// Makes room for the records of this much more load.
-    ReserveHistory(LoadStep),
-    Connect {
-        retries_overloaded: bool,
-    },
-    SeedLiveJobs {
-        live_origin_ms: u64,
-    },
-    RunLoad(LoadPlan),
-    /// Waits for every answer and every due timeout.
-    Drain,
-    ReadFinalState {
-        end_job_id: JobId,
-    },
-    /// Waits for every stream to reach `final_seq`, and closes the connections.
-    Finish {
-        final_seq: Seq,
-    },
-    /// Answered by [`Report::Results`].
-    SendResults,
-}
-
-/// A worker's running totals.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Counters {
-    pub bulk_row_count: u64,
-    pub write_count: u64,
-    pub read_count: u64,
-    pub delivery_count: u64,
-    pub pending_call_count: u64,
-    /// The writes that failed or passed a search's latency limit.
-    pub slow_write_count: u64,
-    /// The ended calls of clients that were not away.
-    pub healthy_call_count: u64,
-    /// Those among them that failed or took more than 100 ms.
-    pub late_call_count: u64,
-    /// The writes among each of those two.
-    pub healthy_write_count: u64,
-    pub late_write_count: u64,
-}
-
-impl Counters {
-    /// Applies `operator` to each pair of fields.
-    pub fn combine(self, other: Self, operator: fn(u64, u64) -> u64) -> Self {
-        Self {
-            bulk_row_count: operator(self.bulk_row_count, other.bulk_row_count),
-            write_count: operator(self.write_count, other.write_count),
-            read_count: operator(self.read_count, other.read_count),
-            delivery_count: operator(self.delivery_count, other.delivery_count),
-            pending_call_count: operator(self.pending_call_count, other.pending_call_count),
-            slow_write_count: operator(self.slow_write_count, other.slow_write_count),
-            healthy_call_count: operator(self.healthy_call_count, other.healthy_call_count),
-            late_call_count: operator(self.late_call_count, other.late_call_count),
-            healthy_write_count: operator(self.healthy_write_count, other.healthy_write_count),
-            late_write_count: operator(self.late_write_count, other.late_write_count),
-        }
-    }
-}
-
-/// What a worker knows at the end of a phase. The coordinator takes the maximum of each field.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Watermarks {
-    pub next_job_id: JobId,
-    pub final_seq: Seq,
-    /// Whether a search's step ended early.
-    pub has_aborted: bool,
-}
-
-/// Everything that a worker recorded.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct WorkerResults {
-    pub history: History,
-    pub read_latencies: Latencies,
-    pub failed_read_count: u64,
-    /// The failed calls by their error's message.
-    pub failure_counts: BTreeMap<String, u64>,
-    /// For each socket that was read, how long the worker's turn had lasted by its end.
-    pub read_lags: Latencies,
-    /// Each worker's CPU use in the measured time.
-    pub worker_cores: Vec<f64>,
-    pub goodput: Goodput,
-}
-
-impl WorkerResults {
-    pub fn count_failures(&mut self, message: &str, count: u64) {
-        if let Some(total) = self.failure_counts.get_mut(message) {
-            *total += count;
-        } else if self.failure_counts.len() < MAX_FAILURE_MESSAGES {
-            self.failure_counts.insert(message.to_owned(), count);
-        }
-    }
-
-    pub fn merge(&mut self, other: Self, event_cache: &mut EventCache) {
-        self.history.merge(other.history, event_cache);
-        self.read_latencies.merge(&other.read_latencies);
-        self.failed_read_count += other.failed_read_count;
-        other.failure_counts.iter().for_each(|(message, count)| self.count_failures(message, *count));
-        self.read_lags.merge(&other.read_lags);
-        self.goodput.merge(other.goodput);
-        self.worker_cores.extend(other.worker_cores);
     }
 }
 
@@ -344,6 +215,7 @@ impl Worker {
                 self.traffic = Some(Traffic::new(dataset.clone(), self.partition));
                 self.dataset = dataset;
             }
+            Command::StartWatches { board_row_count } => self.start_watches(board_row_count).await?,
             Command::RunLoad(plan) => self.run_load(plan).await?,
             Command::Drain => self.drain_calls_and_timeouts().await?,
             Command::ReadFinalState { end_job_id } => {
@@ -353,9 +225,11 @@ impl Worker {
                 let pages = tables.read_final_pages(self.clock, dataset.spec.driver_count, end_job_id);
                 self.clients.results.history.final_pages = self.run_until(pages).await??;
             }
-            // A stream that stays behind shows up as missing events.
+            // A stream that stays behind shows up as missing events, and a watch as a stale read.
             Command::Finish { final_seq } => {
                 self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.probe_streams(final_seq) == 0)
+                    .await?;
+                self.wait_until(RECOVERY_TIMEOUT, |worker| worker.clients.probe_watches(final_seq) == 0)
                     .await?;
             }
             Command::SendResults => {
@@ -370,10 +244,7 @@ impl Worker {
         let DatasetSpec { driver_count, dashboard_count, .. } = self.dataset.spec;
         let start_us = self.clock.read_us();
         for client in self.partition.list_members(0..driver_count + dashboard_count + 1) {
-            let due_us = start_us + self.partition.get_offset(client) as u64 * CONNECTION_INTERVAL_US;
-            if self.clock.read_us() < due_us {
-                self.run_until(self.clock.sleep_until(due_us)).await?;
-            }
+            self.wait_for_turn(start_us, self.partition.get_offset(client)).await?;
             let (subject, role, rooms) = match client.checked_sub(driver_count) {
                 None => (DriverId(client).to_string(), "driver", vec![Room::Driver(DriverId(client))]),
                 Some(dashboard) if dashboard < dashboard_count => {
@@ -387,6 +258,34 @@ impl Worker {
             self.wait_for_joins(MAX_OPENING_COUNT).await?;
         }
         self.wait_for_joins(0).await
+    }
+
+    async fn start_watches(&mut self, board_row_count: u32) -> Result<(), BenchError> {
+        self.clients.results.history.board_row_count = Some(board_row_count);
+        let start_us = self.clock.read_us();
+        for index in 0..self.clients.count_clients() {
+            self.wait_for_turn(start_us, index).await?;
+            let result = self.clients.start_watches(index, board_row_count);
+            result.map_err(|error| BenchError::Call { name: "watch", error })?;
+        }
+        let count_waiting = |worker: &Self| worker.clients.count_watchers_behind(Seq(0));
+        let has_failed = |worker: &Self| !worker.clients.results.history.anomalies.is_empty();
+        self.wait_until(RECOVERY_TIMEOUT, |worker| count_waiting(worker) == 0 || has_failed(worker)).await?;
+        match (count_waiting(self), self.clients.results.history.anomalies.first()) {
+            (0, _) => Ok(()),
+            (count, anomaly) => {
+                Err(BenchError::Worker(format!("the watches of {count} clients are not live: {anomaly:?}")))
+            }
+        }
+    }
+
+    /// Waits until client `index` may connect or start its watches, in a phase that began at `start_us`.
+    async fn wait_for_turn(&mut self, start_us: u64, index: usize) -> Result<(), BenchError> {
+        let due_us = start_us + index as u64 * CONNECTION_INTERVAL_US;
+        if self.clock.read_us() < due_us {
+            self.run_until(self.clock.sleep_until(due_us)).await?;
+        }
+        Ok(())
     }
 
     async fn wait_for_joins(&mut self, max_unjoined_count: usize) -> Result<(), BenchError> {
