@@ -27,10 +27,12 @@ pub const SOURCES: &[(&str, &str)] = embed_sources!(
     "admin.ts",
     "announcements.ts",
     "board.ts",
+    "cities.ts",
     "drivers.ts",
     "jobs.ts",
     "rooms.ts",
-    "tables.ts"
+    "tables.ts",
+    "tracking.ts"
 );
 
 /// Writes each `(name, text)` of `files` into `directory`.

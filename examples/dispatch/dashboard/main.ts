@@ -1,62 +1,84 @@
-// The dispatcher's page: it connects, and draws the board's live lists.
+// The dispatcher's page: it shows the board of the city that the URL names.
 
-import { CurlewClient, StalenessMonitor } from "@curlew/client";
-import { Board } from "./board.ts";
+import { type CurlewClient, LiveQuery, type StalenessMonitor } from "@curlew/client";
+import { type Board, watchBoard } from "./board.ts";
+import { connectClient, monitorConnection } from "./connection.ts";
+import { getElement, getIntegerParameter } from "./dom.ts";
 import { MapView } from "./map.ts";
-import { Feed, getElement, showConnection, showCounts, showNotice } from "./panels.ts";
+import type { City, Job } from "./model.ts";
+import { JobList, showCities, showCounts } from "./panels.ts";
 
-const RETRY_DELAY_MS = 1_000;
+const MAX_FEED_LENGTH = 200;
+/** About half of a zone's width: the application stores only its center. */
+const ZONE_RADIUS_DEGREES = 0.012;
 
-async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
-  const response = await fetch("/config.json", { cache: "no-store" });
-  if (!response.ok) throw new Error(`/config.json has status ${response.status}`);
-  return response.json();
+/** Orders assigned jobs before ended ones, and each group by its last change, newest first. */
+function compareFeedJobs(left: Job, right: Job): number {
+  const stateOrder = Number(right.state === "assigned") - Number(left.state === "assigned");
+  return stateOrder || right.updatedAtMs - left.updatedAtMs || right.id - left.id;
 }
 
-async function connectClient(): Promise<CurlewClient> {
-  for (;;) {
-    try {
-      const { urls } = await fetchConfig();
-      const client = new CurlewClient({ urls, token: async () => (await fetchConfig()).token });
-      // A restarted demo is a new cluster, at other addresses.
-      setInterval(async () => {
-        if (client.state.status === "connected") return;
-        const config = await fetchConfig().catch(() => undefined);
-        if (config && config.urls.join() !== urls.join()) location.reload();
-      }, RETRY_DELAY_MS);
-      return client;
-    } catch (error) {
-      showConnection({ sinceMs: undefined, reason: String(error) }, { status: "connecting" });
-      await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
-    }
+class Dashboard {
+  private readonly monitor: StalenessMonitor;
+  private readonly cityQuery: LiveQuery<City[]>;
+  private readonly feed = new JobList(getElement("feed"));
+  private readonly selection = new JobList(getElement("selection"));
+  private readonly map = new MapView((jobId) => {
+    this.selectedJobId = jobId;
+    this.showBoard(this.board);
+  });
+  private city: number | undefined;
+  private unwatchBoard: (() => void) | undefined;
+  private board: Board | undefined;
+  private selectedJobId: number | undefined;
+
+  constructor(private readonly client: CurlewClient) {
+    this.monitor = monitorConnection(client, (node) => `Live on ${node}`);
+    this.cityQuery = new LiveQuery<City[]>(client, { name: "listCities", args: {} });
+    this.monitor.watchList(this.cityQuery, () => this.updateCity());
+    const select = getElement<HTMLSelectElement>("city");
+    select.onchange = () => {
+      history.pushState(null, "", `?city=${select.value}`);
+      this.updateCity();
+    };
+    addEventListener("popstate", () => this.updateCity());
+  }
+
+  private updateCity(): void {
+    const { committedResult: cities } = this.cityQuery.getSnapshot();
+    if (cities === undefined) return;
+    const city = getIntegerParameter("city") ?? cities[0]?.id;
+    showCities(cities, city);
+    if (city === this.city) return;
+    this.city = city;
+    this.unwatchBoard?.();
+    this.showBoard(undefined);
+    this.map.resetView();
+    this.unwatchBoard =
+      city === undefined
+        ? undefined
+        : watchBoard(this.client, this.monitor, city, (board) => this.showBoard(board));
+  }
+
+  /** Updates every part of the page from one board, so no frame has part of a transaction. */
+  private showBoard(board: Board | undefined): void {
+    const { zones = [], drivers = [], jobs = [] } = board ?? {};
+    const previousJobs = new Set(this.board?.jobs ?? jobs);
+    for (const job of jobs) if (!previousJobs.has(job)) this.map.addRipple(job);
+    this.board = board;
+    this.map.showScene({
+      // Jobs and drivers can have any coordinates, so they do not decide what the map shows.
+      extent: { locations: zones, paddingDegrees: ZONE_RADIUS_DEGREES },
+      zones,
+      drivers,
+      jobs: jobs.filter(({ state }) => state === "open" || state === "assigned"),
+      selectedJobId: this.selectedJobId,
+    });
+    showCounts(board);
+    const feedJobs = jobs.filter(({ driverId }) => driverId !== null).sort(compareFeedJobs);
+    this.feed.showJobs(feedJobs.slice(0, MAX_FEED_LENGTH));
+    this.selection.showJobs(jobs.filter(({ id }) => id === this.selectedJobId));
   }
 }
 
-async function runDashboard(): Promise<void> {
-  const client = await connectClient();
-  const board = new Board(
-    new StalenessMonitor(client, (staleness) => showConnection(staleness, client.state)),
-  );
-  const map = new MapView(getElement("map"), board);
-  const renderFrame = () => {
-    map.drawFrame();
-    showCounts(board);
-    requestAnimationFrame(renderFrame);
-  };
-  renderFrame();
-
-  const feed = new Feed(
-    board,
-    async (jobId) => (await client.query<{ address: string } | null>("getJob", { jobId }))?.address,
-  );
-  board.followZones(client, {
-    onJobsLoaded: (jobs) => feed.reloadRows(jobs),
-    onJobChanged(job) {
-      map.addRipple(job);
-      feed.showJob(job);
-    },
-    onNotice: showNotice,
-  });
-}
-
-runDashboard();
+connectClient("/config.json").then((client) => new Dashboard(client));

@@ -1,101 +1,118 @@
-// Draws the board on a canvas: zones, jobs, couriers, and a ripple for each change to a job.
+// Draws a scene on the page's canvas: zones, jobs, couriers, and a ripple for each change to a job.
 
-import type { Board, Driver, Job, JobState, Location } from "./board.ts";
+import { getElement, setText } from "./dom.ts";
+import { addGestures, computeDistance, ZOOM_STEP } from "./gestures.ts";
+import type { DriverMarker, JobMarker, JobState, Zone } from "./model.ts";
+import { type Extent, type Point, Viewport } from "./viewport.ts";
 
-const MARGIN_PX = 52;
-const STREET_SPACING_PX = 34;
+const MIN_STREET_SPACING_PX = 24;
+const STREET_ANGLE_RADIANS = 0.3;
 const RIPPLE_DURATION_MS = 1_100;
 const MAX_RIPPLE_COUNT = 200;
 /** The time constant with which a courier's marker follows its reported location. */
-const SMOOTHING_MS = 700;
-const MIN_SPAN_DEGREES = 0.01;
+const SMOOTHING_MS = 300;
+const TAP_RADIUS_PX = 24;
+const LABEL_HEIGHT_PX = 14;
 
-type Point = [x: number, y: number];
 type ColorName = JobState | "street" | "text" | "muted";
 
+export interface Scene {
+  /** What the map shows until the user moves it. */
+  extent: Extent;
+  zones: readonly Zone[];
+  jobs: readonly JobMarker[];
+  drivers: readonly DriverMarker[];
+  selectedJobId?: number | undefined;
+}
+
 export class MapView {
+  private readonly canvas = getElement<HTMLCanvasElement>("map");
   private readonly context: CanvasRenderingContext2D;
   private readonly colors = new Map<ColorName, string>();
-  /** Only grows, so that the view does not move whenever an outlying job ends. */
-  private readonly bounds = { south: Infinity, north: -Infinity, west: Infinity, east: -Infinity };
-  private readonly markers = new Map<string, Location>();
-  private ripples: { job: Job; startMs: number }[] = [];
+  private readonly viewport = new Viewport();
+  private scene: Scene = { extent: { locations: [], paddingDegrees: 0 }, zones: [], jobs: [], drivers: [] };
+  /** Where each driver is drawn, by id. */
+  private markers = new Map<string, DriverMarker>();
+  private ripples: { job: JobMarker; startMs: number }[] = [];
   private lastFrameMs = 0;
 
-  constructor(
-    private readonly canvas: HTMLCanvasElement,
-    private readonly board: Board,
-  ) {
+  /** `onSelect` gets the id of the job that the user tapped, or `undefined` for a tap beside all jobs. */
+  constructor(onSelect?: (jobId: number | undefined) => void) {
+    const { canvas, viewport } = this;
     const context = canvas.getContext("2d");
     if (context === null) throw new Error("the browser has no 2D canvas");
     this.context = context;
+    addGestures(canvas, viewport, (point) => onSelect?.(this.findNearestJob(point)?.id));
+    getElement("zoom-in").onclick = () => viewport.zoomView(ZOOM_STEP);
+    getElement("zoom-out").onclick = () => viewport.zoomView(1 / ZOOM_STEP);
+    getElement("reset-view").onclick = () => this.resetView();
+    getElement("show-all").onclick = () => {
+      const { extent, jobs } = this.scene;
+      viewport.showExtent({ ...extent, locations: [...extent.locations, ...jobs] });
+      // This keeps the outermost jobs clear of the map's buttons.
+      viewport.zoomView(1 / ZOOM_STEP);
+    };
+    this.drawFrame();
   }
 
-  addRipple(job: Job): void {
+  showScene(scene: Scene): void {
+    this.scene = scene;
+  }
+
+  resetView(): void {
+    this.viewport.resetView();
+  }
+
+  addRipple(job: JobMarker): void {
     // A hidden tab draws no frames, so nothing else would remove old ripples.
     if (this.ripples.push({ job, startMs: performance.now() }) > MAX_RIPPLE_COUNT) this.ripples.shift();
   }
 
-  drawFrame(): void {
-    const { canvas, context, board } = this;
+  private findNearestJob(point: Point): JobMarker | undefined {
+    return this.scene.jobs
+      .map((job) => ({ job, distancePx: computeDistance(point, this.viewport.getPoint(job)) }))
+      .filter(({ distancePx }) => distancePx <= TAP_RADIUS_PX)
+      .sort((left, right) => left.distancePx - right.distancePx)[0]?.job;
+  }
+
+  private drawFrame(): void {
+    requestAnimationFrame(() => this.drawFrame());
+    const { canvas, context, scene, viewport } = this;
     const nowMs = performance.now();
     // Setting the size also clears the canvas and its transform.
     canvas.width = canvas.clientWidth * devicePixelRatio;
     canvas.height = canvas.clientHeight * devicePixelRatio;
     context.scale(devicePixelRatio, devicePixelRatio);
+    viewport.updateLayout(canvas.clientWidth, canvas.clientHeight, scene.extent);
     this.moveMarkers(nowMs - this.lastFrameMs);
     this.lastFrameMs = nowMs;
-    const project = this.createProjection();
 
     this.drawStreets();
-    this.drawZones(board.zones.map((zone) => ({ name: zone.name, center: project(zone) })));
-    const busyDriverIds = new Set<string | null>();
-    for (const job of board.jobs) {
+    this.drawZones();
+    for (const job of scene.jobs) {
       const marker = job.driverId === null ? undefined : this.markers.get(job.driverId);
-      this.drawJob(job, project(job), marker && project(marker));
-      busyDriverIds.add(job.driverId);
+      this.drawJob(job, viewport.getPoint(job), marker && viewport.getPoint(marker));
     }
     this.ripples = this.ripples.filter(({ startMs }) => nowMs - startMs < RIPPLE_DURATION_MS);
     for (const { job, startMs } of this.ripples) {
-      this.drawRipple(job, project(job), (nowMs - startMs) / RIPPLE_DURATION_MS);
+      this.drawRipple(job, viewport.getPoint(job), (nowMs - startMs) / RIPPLE_DURATION_MS);
     }
-    for (const driver of board.drivers) {
-      this.drawCourier(driver, project(this.markers.get(driver.id) ?? driver), busyDriverIds.has(driver.id));
+    const busyDriverIds = new Set(scene.jobs.map(({ driverId }) => driverId));
+    for (const marker of this.markers.values()) {
+      this.drawCourier(marker, viewport.getPoint(marker), busyDriverIds.has(marker.id));
     }
+    const hiddenJobCount = scene.jobs.filter((job) => !viewport.isVisible(job)).length;
+    getElement("show-all").hidden = hiddenJobCount === 0;
+    setText("show-all", `Show ${hiddenJobCount} ${hiddenJobCount === 1 ? "job" : "jobs"} outside the view`);
   }
 
   private moveMarkers(elapsedMs: number): void {
     const share = 1 - Math.exp(-elapsedMs / SMOOTHING_MS);
-    for (const { id, lat, lng } of this.board.drivers) {
-      const old = this.markers.get(id) ?? { lat, lng };
-      this.markers.set(id, {
-        lat: old.lat + (lat - old.lat) * share,
-        lng: old.lng + (lng - old.lng) * share,
-      });
-    }
-  }
-
-  /** Returns an equirectangular projection that fits everything on the board into the canvas. */
-  private createProjection(): (location: Location) => Point {
-    const { bounds, board } = this;
-    for (const { lat, lng } of [...board.zones, ...board.jobs, ...this.markers.values()]) {
-      bounds.south = Math.min(bounds.south, lat);
-      bounds.north = Math.max(bounds.north, lat);
-      bounds.west = Math.min(bounds.west, lng);
-      bounds.east = Math.max(bounds.east, lng);
-    }
-    const { clientWidth: width, clientHeight: height } = this.canvas;
-    const centerLat = (bounds.south + bounds.north) / 2;
-    const centerLng = (bounds.west + bounds.east) / 2;
-    const lngFactor = Math.cos((centerLat * Math.PI) / 180);
-    const scale = Math.min(
-      (width - 2 * MARGIN_PX) / Math.max((bounds.east - bounds.west) * lngFactor, MIN_SPAN_DEGREES),
-      (height - 2 * MARGIN_PX) / Math.max(bounds.north - bounds.south, MIN_SPAN_DEGREES),
-    );
-    return ({ lat, lng }) => [
-      width / 2 + (lng - centerLng) * lngFactor * scale,
-      height / 2 - (lat - centerLat) * scale,
-    ];
+    const moveMarker = (driver: DriverMarker) => {
+      const { lat, lng } = this.markers.get(driver.id) ?? driver;
+      return { ...driver, lat: lat + (driver.lat - lat) * share, lng: lng + (driver.lng - lng) * share };
+    };
+    this.markers = new Map(this.scene.drivers.map((driver) => [driver.id, moveMarker(driver)]));
   }
 
   /** Starts a path in the given color, which the style sheet defines. */
@@ -110,42 +127,59 @@ export class MapView {
     return context;
   }
 
-  /** A decorative grid: the application stores no streets. */
+  /** A decorative grid that moves with the map: the application stores no streets. */
   private drawStreets(): void {
     const { clientWidth: width, clientHeight: height } = this.canvas;
-    const radius = Math.hypot(width, height) / 2;
-    const lineCount = Math.ceil(radius / STREET_SPACING_PX);
-    this.context.save();
-    this.context.translate(width / 2, height / 2);
-    this.context.rotate(0.3);
-    for (let index = -lineCount; index <= lineCount; index++) {
-      const offset = (index + Math.sin(index * 12.9) / 3) * STREET_SPACING_PX;
-      const context = this.beginShape("street", index % 5 === 0 ? 4 : 1);
-      context.moveTo(offset, -radius);
-      context.lineTo(offset, radius);
-      context.moveTo(-radius, -offset);
-      context.lineTo(radius, -offset);
-      context.stroke();
+    const { x, y, scale } = this.viewport.view;
+    const radiusPx = Math.hypot(width, height) / 2;
+    const spacingPx = scale * 2 ** Math.ceil(Math.log2(MIN_STREET_SPACING_PX / scale));
+    for (const angle of [STREET_ANGLE_RADIANS, STREET_ANGLE_RADIANS + Math.PI / 2]) {
+      const centerPx = (x * Math.cos(angle) + y * Math.sin(angle)) * scale;
+      this.context.save();
+      this.context.translate(width / 2, height / 2);
+      this.context.rotate(angle);
+      const firstIndex = Math.floor((centerPx - radiusPx) / spacingPx);
+      for (let index = firstIndex; index * spacingPx <= centerPx + radiusPx; index++) {
+        const offsetPx = index * spacingPx - centerPx;
+        const context = this.beginShape("street", index % 4 === 0 ? 3 : 1);
+        context.moveTo(offsetPx, -radiusPx);
+        context.lineTo(offsetPx, radiusPx);
+        context.stroke();
+      }
+      this.context.restore();
     }
-    this.context.restore();
   }
 
-  private drawZones(zones: { name: string; center: Point }[]): void {
-    this.context.font = "600 13px system-ui, sans-serif";
-    this.context.letterSpacing = "2px";
-    this.context.textAlign = "center";
-    for (const { name, center } of zones)
-      this.beginShape("muted", 1, 0.6).fillText(name.toUpperCase(), ...center);
+  /** Draws each zone's name, unless it would overlap an earlier one. */
+  private drawZones(): void {
+    const context = this.beginShape("muted", 1, 0.7);
+    context.font = "600 11px system-ui, sans-serif";
+    context.letterSpacing = "1px";
+    context.textAlign = "center";
+    const labels: { x: number; y: number; width: number }[] = [];
+    for (const zone of this.scene.zones) {
+      const [[x, y], text] = [this.viewport.getPoint(zone), zone.name.toUpperCase()];
+      const { width } = context.measureText(text);
+      const isOverlapping = labels.some(
+        (label) =>
+          Math.abs(label.x - x) < (label.width + width) / 2 && Math.abs(label.y - y) < LABEL_HEIGHT_PX,
+      );
+      if (isOverlapping) continue;
+      labels.push({ x, y, width });
+      context.fillText(text, x, y);
+    }
   }
 
-  private drawJob(job: Job, point: Point, courierPoint: Point | undefined): void {
+  private drawJob(job: JobMarker, point: Point, courierPoint: Point | undefined): void {
     if (courierPoint) {
-      const route = this.beginShape("assigned", 1.25, 0.5);
-      route.setLineDash([4, 4]);
+      const route = this.beginShape("assigned", 1.25, 0.35);
       route.moveTo(...point);
       route.lineTo(...courierPoint);
       route.stroke();
-      route.setLineDash([]);
+    }
+    if (job.id === this.scene.selectedJobId) {
+      this.beginShape("text", 2).arc(...point, 13, 0, 2 * Math.PI);
+      this.context.stroke();
     }
     this.beginShape(job.state, 1, 0.18).arc(...point, 9, 0, 2 * Math.PI);
     this.context.fill();
@@ -153,12 +187,12 @@ export class MapView {
     this.context.fill();
   }
 
-  private drawRipple(job: Job, point: Point, progress: number): void {
+  private drawRipple(job: JobMarker, point: Point, progress: number): void {
     this.beginShape(job.state, 2, 1 - progress).arc(...point, 5 + 24 * Math.sqrt(progress), 0, 2 * Math.PI);
     this.context.stroke();
   }
 
-  private drawCourier(driver: Driver, point: Point, isBusy: boolean): void {
+  private drawCourier(driver: DriverMarker, point: Point, isBusy: boolean): void {
     const context = this.beginShape(isBusy ? "assigned" : "text");
     context.save();
     context.translate(...point);

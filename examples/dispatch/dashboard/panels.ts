@@ -1,97 +1,69 @@
-// The text parts of the page. Stored text only ever reaches `textContent`, never markup.
+// The dashboard's text parts: the choice of city, the counts and the lists of jobs.
 
-import type { ConnectionState, Staleness } from "@curlew/client";
-import type { Board, Job } from "./board.ts";
+import type { Board } from "./board.ts";
+import { createElement, formatTime, getElement, setText } from "./dom.ts";
+import type { City, Job, JobState } from "./model.ts";
 
-const MAX_FEED_LENGTH = 40;
-
-export function getElement<Element extends HTMLElement>(id: string): Element {
-  const element = document.getElementById(id);
-  if (element === null) throw new Error(`the page has no element with id ${id}`);
-  return element as Element;
+export function showCities(cities: readonly City[], selectedCity: number | undefined): void {
+  const options = cities.map(({ id, name }) => new Option(name, String(id)));
+  if (!cities.some(({ id }) => id === selectedCity)) {
+    const text = selectedCity === undefined ? "No cities" : `Unknown city ${selectedCity}`;
+    options.push(new Option(text, String(selectedCity)));
+  }
+  const select = getElement<HTMLSelectElement>("city");
+  select.replaceChildren(...options);
+  select.value = String(selectedCity);
 }
 
-function createElement(tag: string, className: string, text: string): HTMLElement {
-  return Object.assign(document.createElement(tag), { className, textContent: text });
-}
-
-function formatTime(timeMs: number): string {
-  return new Date(timeMs).toLocaleTimeString([], { hourCycle: "h23" });
-}
-
-export function showNotice(text: string): void {
-  getElement("notice").textContent = `${formatTime(Date.now())} · ${text}`;
-}
-
-/** Names the node while the board is live. Otherwise it dims the board, and says since when. */
-export function showConnection(staleness: Staleness | undefined, state: ConnectionState): void {
-  const element = getElement("connection");
-  const isLive = staleness === undefined && state.status === "connected";
-  const since = staleness?.sinceMs === undefined ? "" : ` since ${formatTime(staleness.sinceMs)}`;
-  element.dataset.status = isLive ? "connected" : "stale";
-  element.textContent = isLive ? `Live on ${state.node}` : `Not live${since}`;
-  getElement("staleness").textContent = isLive ? "" : `The board may be out of date: ${staleness?.reason}`;
-}
-
-export function showCounts(board: Board): void {
+/** Shows dashes if `board` has not loaded. */
+export function showCounts(board: Board | undefined): void {
+  const countJobs = (state: JobState) => board?.jobs.filter((job) => job.state === state).length;
+  const sumField = (field: "completedCount" | "expiredCount") =>
+    board?.drivers.reduce((sum, driver) => sum + driver[field], 0);
   const counts = {
-    "open-count": board.listJobs("open").length,
-    "assigned-count": board.listJobs("assigned").length,
-    "completed-count": board.endedCounts.completed,
-    "expired-count": board.endedCounts.expired,
-    "courier-count": board.drivers.length,
-    seq: board.seq,
+    "open-count": countJobs("open"),
+    "assigned-count": countJobs("assigned"),
+    "completed-count": sumField("completedCount"),
+    "expired-count": sumField("expiredCount"),
+    "courier-count": board?.drivers.length,
+    seq: board?.seq,
   };
-  for (const [id, count] of Object.entries(counts)) {
-    const element = getElement(id);
-    const text = count.toLocaleString();
-    if (element.textContent !== text) element.textContent = text;
-  }
+  for (const [id, count] of Object.entries(counts)) setText(id, count?.toLocaleString() ?? "–");
 }
 
-/** The newest assignments, each with its job's current state. */
-export class Feed {
-  private readonly list = getElement("feed");
-  /** Oldest first. */
-  private readonly rows = new Map<number, { item: HTMLElement; state: HTMLElement }>();
+function createJobItem(job: Job): HTMLElement {
+  const link = Object.assign(document.createElement("a"), {
+    href: `/track?job=${job.id}`,
+    target: "_blank",
+    title: `Open the customer's tracking page for ${job.address}`,
+  });
+  link.append(
+    createElement("strong", "", job.driverName ?? "No courier"),
+    createElement("span", "state", job.state),
+    createElement("span", "detail", `Job ${job.id} · ${job.address}`),
+    createElement("time", "", formatTime(job.updatedAtMs)),
+  );
+  const item = createElement("li", job.state);
+  item.dataset.jobId = String(job.id);
+  item.append(link);
+  return item;
+}
 
-  /** `fetchAddress` is needed because events carry no address. */
-  constructor(
-    private readonly board: Board,
-    private readonly fetchAddress: (jobId: number) => Promise<string | undefined>,
-  ) {}
+/** A list of jobs, each a link to its tracking page. */
+export class JobList {
+  /** A live query keeps an unchanged row's identity, so such a row keeps its element and the keyboard's focus. */
+  private items = new Map<Job, HTMLElement>();
 
-  reloadRows(jobs: readonly Job[]): void {
-    this.list.replaceChildren();
-    this.rows.clear();
-    for (const job of jobs.filter(({ state }) => state === "assigned").slice(-MAX_FEED_LENGTH))
-      this.showJob(job);
-  }
+  constructor(private readonly element: HTMLElement) {}
 
-  showJob(job: Job): void {
-    if (job.state === "assigned" && job.driverId !== null) this.addRow(job, job.driverId);
-    const row = this.rows.get(job.id);
-    if (row === undefined) return;
-    row.item.className = row.state.textContent = job.state;
-  }
-
-  private addRow(job: Job, driverId: string): void {
-    const item = document.createElement("li");
-    const state = createElement("span", "state", "");
-    const detail = createElement("span", "detail", `Job ${job.id}`);
-    const name = createElement("strong", "", this.board.getDriverName(driverId));
-    item.dataset.jobId = String(job.id);
-    item.append(name, state, detail, createElement("time", "", formatTime(job.updatedAtMs)));
-    this.list.prepend(item);
-    this.rows.set(job.id, { item, state });
-    for (const [jobId, row] of this.rows) {
-      if (this.rows.size <= MAX_FEED_LENGTH) break;
-      row.item.remove();
-      this.rows.delete(jobId);
+  showJobs(jobs: readonly Job[]): void {
+    const items = new Map(jobs.map((job) => [job, this.items.get(job) ?? createJobItem(job)]));
+    for (const [job, item] of this.items) if (!items.has(job)) item.remove();
+    let nextItem = this.element.firstElementChild;
+    for (const item of items.values()) {
+      if (item === nextItem) nextItem = item.nextElementSibling;
+      else this.element.insertBefore(item, nextItem);
     }
-    this.fetchAddress(job.id).then(
-      (address) => detail.append(address ? ` · ${address}` : ""),
-      () => detail.append(" · address unavailable"),
-    );
+    this.items = items;
   }
 }

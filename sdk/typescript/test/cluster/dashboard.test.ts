@@ -1,4 +1,4 @@
-// The demo's dashboard in real Chromium.
+// The demo's dashboard and tracking page in real Chromium.
 // `DASHBOARD_SCREENSHOT` names a file to save the page's last state to.
 
 import type { Page, WebSocketRoute } from "playwright-core";
@@ -40,11 +40,83 @@ async function openDashboard(preparePage?: (page: Page) => Promise<unknown>) {
   await preparePage?.(page);
   await page.goto(url);
   await waitForAssignments(page, 1);
-  return { demo, page, pageErrors, url };
+  const [nodeUrl, adminToken] = await demo.waitForNotice(/console: (\S+)\/console\/#token=(\S+)/);
+  const callProcedure = async (name: string, args: object, token = adminToken) =>
+    JSON.parse(await runCurlew("call", name, JSON.stringify(args), `--url=${nodeUrl}`, `--token=${token}`));
+  return { demo, page, pageErrors, url, callProcedure };
+}
+
+/** The only zone of a city that has no simulated couriers. */
+const EMPTY_ZONE = { id: 900, city: 90, name: "Port", lat: 51.5, lng: -0.1 };
+const JOB = {
+  id: 9_000_000,
+  zone: EMPTY_ZONE.id,
+  address: "1 Dock Road",
+  lat: 51.5,
+  lng: -0.1,
+  feeCents: 500,
+};
+const MARKUP = "<img/src=x>";
+const PHONE_VIEWPORT = { width: 375, height: 740 };
+
+type Point = { x: number; y: number };
+
+/** Returns where the map draws its zones' names in the next frame, in the page's coordinates. */
+function readLabelPoints(page: Page): Promise<Point[]> {
+  return page.locator("#map").evaluate(async (canvas: HTMLCanvasElement) => {
+    const context = canvas.getContext("2d") as CanvasRenderingContext2D;
+    const { left, top } = canvas.getBoundingClientRect();
+    const points: Point[] = [];
+    context.fillText = (_text, x, y) => points.push({ x: left + x, y: top + y });
+    await new Promise(requestAnimationFrame);
+    Reflect.deleteProperty(context, "fillText");
+    return points;
+  });
+}
+
+/** Runs `action`, and checks that it moves each of the map's labels as `transformPoint` does. */
+async function checkMapTransform(
+  page: Page,
+  action: () => Promise<unknown>,
+  transformPoint: (point: Point) => Point,
+) {
+  const expected = (await readLabelPoints(page)).map(transformPoint);
+  await action();
+  await expect
+    .poll(() => readLabelPoints(page))
+    .toEqual(expected.map(({ x, y }) => ({ x: expect.closeTo(x, -0.5), y: expect.closeTo(y, -0.5) })));
+}
+
+function createZoom(anchor: Point, factor: number) {
+  return ({ x, y }: Point) => ({
+    x: anchor.x + (x - anchor.x) * factor,
+    y: anchor.y + (y - anchor.y) * factor,
+  });
+}
+
+function getMapCenter(page: Page): Promise<Point> {
+  return page.locator("#map").evaluate((canvas) => {
+    const { left, top } = canvas.getBoundingClientRect();
+    return { x: left + canvas.clientWidth / 2, y: top + canvas.clientHeight / 2 };
+  });
+}
+
+function getOverflowPx(page: Page): Promise<number> {
+  return page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
 }
 
 test("assignments keep appearing after the leader and the page's node are killed", async () => {
-  const { demo, page, pageErrors } = await openDashboard();
+  const { demo, page, pageErrors, callProcedure } = await openDashboard();
+  const history = await page.evaluateHandle(() => {
+    const [assignments, countDifferences] = [new Set<string>(), new Set<number>()];
+    new MutationObserver(() => {
+      for (const item of Array.from(document.querySelectorAll<HTMLElement>("#feed li")))
+        assignments.add(`${item.dataset.jobId} ${item.querySelector("strong")?.textContent}`);
+      const assignedCount = Number(document.querySelector("#assigned-count")?.textContent);
+      countDifferences.add(assignedCount - document.querySelectorAll("#feed .assigned").length);
+    }).observe(document.body, { childList: true, subtree: true });
+    return { assignments, countDifferences };
+  });
   demo.killNode((await demo.waitForLeader()).name);
   await waitForAssignments(page, 5);
 
@@ -54,6 +126,21 @@ test("assignments keep appearing after the leader and the page's node are killed
   await expect.poll(() => getConnectedNode(page), WAIT_OPTIONS).not.toBe(killedNode);
   await waitForAssignments(page, 5);
 
+  // Each assignment that was ever shown has committed, and the count and the list were always of one state.
+  const shownAssignments = await history.evaluate(({ assignments }) => [...assignments]);
+  await demo.waitForLeader();
+  const drivers: { id: string; name: string }[] = await callProcedure("exportDrivers", {
+    fromId: "",
+    toId: "~",
+  });
+  const jobs: { id: number; driverId: string }[] = await callProcedure("exportJobs", {
+    fromId: 0,
+    toId: JOB.id,
+  });
+  const committed = jobs.map((job) => `${job.id} ${drivers.find(({ id }) => id === job.driverId)?.name}`);
+  expect(shownAssignments.length).toBeGreaterThanOrEqual(10);
+  expect(committed).toEqual(expect.arrayContaining(shownAssignments));
+  expect(await history.evaluate(({ countDifferences }) => [...countDifferences])).toEqual([0]);
   expect(pageErrors).toEqual([]);
   if (process.env.DASHBOARD_SCREENSHOT) await page.screenshot({ path: process.env.DASHBOARD_SCREENSHOT });
 });
@@ -75,7 +162,7 @@ test("the board says since when it is not live while a majority is down, and rec
   });
   await getConnectedNode(page);
   await waitForAssignments(page, 2);
-  await pollTexts(page, "#staleness, #notice").toEqual(["", ""]);
+  await pollTexts(page, "#staleness").toEqual([""]);
   expect(pageErrors).toEqual([]);
 });
 
@@ -126,29 +213,6 @@ function editFrames(socket: WebSocketRoute, editFrame: (frame: ServerFrame) => v
   });
 }
 
-test("a gap notice reloads the feed, and stored markup is shown as text", async () => {
-  const markup = "<img src=x>";
-  let [injectsGap, joinCount] = [false, 0];
-  const { page, pageErrors } = await openDashboard((page) =>
-    page.routeWebSocket(/\/v1\/ws$/, (socket) =>
-      editFrames(socket, ({ results, joined, events }) => {
-        for (const row of (results?.updates ?? []).flatMap(({ result = [] }) => result as object[]))
-          if ("headingDegrees" in row) Object.assign(row, { name: markup });
-        if (joined?.result) [injectsGap, joinCount] = [false, joinCount + 1];
-        if (injectsGap && events)
-          socket.send(JSON.stringify({ gap: { rooms: [events.room], reason: "history_expired", seq: 1 } }));
-      }),
-    ),
-  );
-  [injectsGap, joinCount] = [true, 0];
-  await page.getByText("events were missed").waitFor();
-  await expect.poll(() => joinCount, WAIT_OPTIONS).toBeGreaterThan(0);
-  await expect.poll(() => page.locator("#feed li strong").first().innerText(), WAIT_OPTIONS).toBe(markup);
-  await waitForAssignments(page, 2);
-  expect(await page.locator("img").count()).toBe(0);
-  expect(pageErrors).toEqual([]);
-});
-
 test("the feed is emptied when a reload finds no zones", async () => {
   let hasZones = true;
   const sockets: WebSocketRoute[] = [];
@@ -166,12 +230,9 @@ test("the feed is emptied when a reload finds no zones", async () => {
 });
 
 test("the board shows a bulk load, and follows a restarted demo", async () => {
-  const { demo, page, url } = await openDashboard();
+  const { demo, page, url, callProcedure } = await openDashboard();
   const courierCount = Number(await page.locator("#courier-count").innerText());
-  const [nodeUrl, token] = await demo.waitForNotice(/console: (\S+)\/console\/#token=(\S+)/);
-  const callProcedure = (name: string, args: object) =>
-    runCurlew("call", name, JSON.stringify(args), `--url=${nodeUrl}`, `--token=${token}`);
-  const [driver] = JSON.parse(await callProcedure("exportDrivers", { fromId: "", toId: "~" }));
+  const [driver] = await callProcedure("exportDrivers", { fromId: "", toId: "~" });
   await callProcedure("seedDrivers", { rows: [{ ...driver, id: "seeded" }] });
   await pollTexts(page, "#courier-count").toEqual([String(courierCount + 1)]);
 
@@ -180,4 +241,190 @@ test("the board shows a bulk load, and follows a restarted demo", async () => {
   onTestFinished(() => restarted.stop());
   await pollTexts(page, "#courier-count").toEqual([String(courierCount)]);
   await getConnectedNode(page);
+});
+
+test("the page names its new node after each freeze of the named one", async () => {
+  let answeringNode = "";
+  const { demo, page } = await openDashboard(async (page) =>
+    page.on("websocket", (socket) => {
+      const assembler = new FrameAssembler(jsonCodec);
+      let node = "";
+      socket.on("framereceived", ({ payload }) => {
+        const { welcome, results } = assembler.decodeMessage(payload);
+        node = welcome?.name ?? node;
+        if (results) answeringNode = node;
+      });
+    }),
+  );
+  for (let freezeCount = 0; freezeCount < 2; freezeCount++) {
+    await demo.waitForLeader();
+    const frozenNode = await getConnectedNode(page);
+    await demo.runWithFrozenNodes([frozenNode], async () => {
+      await expect.poll(() => answeringNode, WAIT_OPTIONS).not.toBe(frozenNode);
+      await vi.waitFor(async () => expect(await getConnectedNode(page)).toBe(answeringNode), WAIT_OPTIONS);
+    });
+  }
+});
+
+test("the URL names the city, and each city shows only its own data", async () => {
+  const { page, pageErrors, url, callProcedure } = await openDashboard();
+  expect(await page.locator("#city option").count()).toBe(3);
+  await page.getByLabel("City").selectOption("1");
+  await pollTexts(page, "#courier-count").toEqual(["24"]);
+  await waitForAssignments(page, 1);
+  const jobIds = await page
+    .locator("#feed li")
+    .evaluateAll((items) => items.map((item) => item.dataset.jobId));
+  const zones: { id: number }[] = await callProcedure("listCityZones", { city: 1 });
+  for (const jobId of jobIds.map(Number))
+    expect(zones.map(({ id }) => id)).toContain((await callProcedure("getJob", { jobId })).zone);
+  await page.reload();
+  await pollTexts(page, "#courier-count").toEqual(["24"]);
+  await page.goBack();
+  await pollTexts(page, "#courier-count").toEqual(["42"]);
+  expect(await page.getByLabel("City").inputValue()).toBe("0");
+  await page.goto(`${url}?city=77`);
+  await pollTexts(page, "#city :checked, #courier-count").toEqual(["Unknown city 77", "0"]);
+  expect(pageErrors).toEqual([]);
+});
+
+test("a job far from its city does not move the map, and can be shown", async () => {
+  const { page, pageErrors, callProcedure } = await openDashboard();
+  const labelPoints = await readLabelPoints(page);
+  expect(labelPoints).toHaveLength(6);
+  await callProcedure("createJob", { ...JOB, zone: 0, lat: 0, lng: 0 });
+  await callProcedure("createJob", { ...JOB, id: JOB.id + 1, zone: 0, lat: -90, lng: 180 });
+  const button = page.getByRole("button", { name: "Show 2 jobs outside the view" });
+  await button.waitFor();
+  expect(await readLabelPoints(page)).toEqual(labelPoints);
+  await saveScreenshot(page, "dashboard-outlier");
+  await button.click();
+  await page.locator("#show-all").waitFor({ state: "hidden" });
+  await page.getByLabel("Reset the view").click();
+  expect(await readLabelPoints(page)).toEqual(labelPoints);
+  expect(pageErrors).toEqual([]);
+});
+
+test("the map zooms and pans by buttons, mouse, keys and touch", async () => {
+  const { page, pageErrors } = await openDashboard();
+  const { mouse } = page;
+  let center = await getMapCenter(page);
+  await checkMapTransform(page, () => page.getByLabel("Zoom in").click(), createZoom(center, 1.6));
+  await checkMapTransform(page, () => page.getByLabel("Zoom out").click(), createZoom(center, 1 / 1.6));
+  await mouse.move(300, 300);
+  await checkMapTransform(page, () => mouse.wheel(0, -300), createZoom({ x: 300, y: 300 }, 2));
+  await mouse.down();
+  await checkMapTransform(
+    page,
+    () => mouse.move(350, 280),
+    ({ x, y }) => ({ x: x + 50, y: y - 20 }),
+  );
+  await mouse.up();
+  await checkMapTransform(
+    page,
+    () => mouse.move(400, 400),
+    (point) => point,
+  );
+  await checkMapTransform(
+    page,
+    () => page.keyboard.press("ArrowLeft"),
+    ({ x, y }) => ({ x: x + 80, y }),
+  );
+
+  await page.setViewportSize(PHONE_VIEWPORT);
+  await page.getByLabel("Reset the view").click();
+  expect(await getOverflowPx(page)).toBe(0);
+  await saveScreenshot(page, "dashboard-phone");
+  center = await getMapCenter(page);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Emulation.setTouchEmulationEnabled", { enabled: true, maxTouchPoints: 2 });
+  /** Each offset is one finger's distance below the map's center. */
+  const moveFingers = async (startOffsets: number[], endOffsets: number[]) => {
+    const createPoints = (offsets: number[]) =>
+      offsets.map((offset, id) => ({ id, x: center.x, y: center.y + offset }));
+    await session.send("Input.dispatchTouchEvent", {
+      type: "touchStart",
+      touchPoints: createPoints(startOffsets),
+    });
+    await session.send("Input.dispatchTouchEvent", {
+      type: "touchMove",
+      touchPoints: createPoints(endOffsets),
+    });
+    await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+  };
+  await checkMapTransform(page, () => moveFingers([-30, 30], [-90, 90]), createZoom(center, 3));
+  await checkMapTransform(
+    page,
+    () => moveFingers([0], [-60]),
+    ({ x, y }) => ({ x, y: y - 60 }),
+  );
+  expect(pageErrors).toEqual([]);
+});
+
+test("a customer tracks one job to its end, and stored markup is shown as text", async () => {
+  const { demo, page, pageErrors, url, callProcedure } = await openDashboard();
+  const [driver] = await callProcedure("exportDrivers", { fromId: "", toId: "~" });
+  await callProcedure("seedZones", { rows: [{ ...EMPTY_ZONE, name: MARKUP }] });
+  const name = `${MARKUP} Surname`;
+  await callProcedure("seedDrivers", {
+    rows: [{ ...driver, id: "ann", name, zone: JOB.zone, lat: 51.505, lng: -0.11 }],
+  });
+  await callProcedure("createJob", { ...JOB, address: MARKUP });
+  await page.getByLabel("City").selectOption({ label: MARKUP });
+  await pollTexts(page, "#open-count, #courier-count").toEqual(["1", "1"]);
+  // The job is at the center of the map.
+  await readLabelPoints(page);
+  await page.locator("#map").click();
+  const [customerPage] = await Promise.all([
+    page.waitForEvent("popup"),
+    page.locator("#selection a").click(),
+  ]);
+  customerPage.on("pageerror", (error) => pageErrors.push(error));
+  await customerPage.setViewportSize(PHONE_VIEWPORT);
+  await pollTexts(customerPage, "#connection, #headline, #address").toEqual([
+    "Live",
+    "Finding a courier",
+    MARKUP,
+  ]);
+
+  const [directory] = await demo.waitForNotice(/data, logs and secret: (\S+)/);
+  const driverToken = await runCurlew(
+    "token",
+    "--subject=ann",
+    "--role=driver",
+    `--secret-file=${directory}/secret`,
+  );
+  await callProcedure("acceptJob", { jobId: JOB.id }, driverToken);
+  await pollTexts(customerPage, "#headline").toEqual([`${MARKUP} is on the way`]);
+  await pollTexts(page, "#feed strong, #feed .detail").toEqual([name, `Job ${JOB.id} · ${MARKUP}`]);
+  for (const shownPage of [page, customerPage]) expect(await shownPage.locator("img").count()).toBe(0);
+  expect(await getOverflowPx(customerPage)).toBe(0);
+  await saveScreenshot(customerPage, "tracking-phone");
+  await saveScreenshot(page, "dashboard-selection");
+
+  const { token } = await (await fetch(`${url}config.json?job=${JOB.id}`)).json();
+  const tracked = await callProcedure("trackJob", { jobId: JOB.id }, token);
+  expect(tracked.driver).toMatchObject({ lat: 51.505, lng: -0.11 });
+  expect(JSON.stringify(tracked)).not.toMatch(/Surname|"ann"|feeCents|note/);
+  await expect(callProcedure("trackJob", { jobId: JOB.id + 1 }, token)).rejects.toThrow("access_denied");
+  await expect(callProcedure("getJob", { jobId: JOB.id }, token)).rejects.toThrow("access_denied");
+  await expect(callProcedure("listBoardJobs", { zones: [0] }, token)).rejects.toThrow("access_denied");
+  await expect(callProcedure("trackJob", { jobId: JOB.id }, driverToken)).rejects.toThrow("access_denied");
+
+  await demo.runWithFrozenNodes(["n1", "n2", "n3"], () =>
+    pollTexts(customerPage, "#connection").toEqual([expect.stringMatching(/^Not live since \d/)]),
+  );
+  await demo.waitForLeader();
+  await callProcedure("completeJob", { jobId: JOB.id }, driverToken);
+  await pollTexts(customerPage, "#connection, #headline").toEqual(["Live", "Delivered"]);
+  expect((await callProcedure("trackJob", { jobId: JOB.id }, token)).driver).toBeNull();
+
+  await customerPage.goto(`${url}track?job=${JOB.id + 1}`);
+  await pollTexts(customerPage, "#headline").toEqual(["Order not found"]);
+  await callProcedure("createJob", { ...JOB, id: JOB.id + 1, timeoutMs: 1 });
+  await pollTexts(customerPage, "#headline").toEqual(["Not delivered"]);
+  await customerPage.goto(`${url}track?job=first`);
+  await pollTexts(customerPage, "#headline").toEqual(["Invalid link"]);
+  expect((await fetch(`${url}config.json?job=first`)).status).toBe(400);
+  expect(pageErrors).toEqual([]);
 });

@@ -1,4 +1,4 @@
-//! Simulates one small city for `curlew demo`: orders come in, and couriers race for them and deliver.
+//! Simulates three small cities for `curlew demo`: orders come in, and couriers race for them and deliver.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -19,16 +19,17 @@ use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
-/// The city's zones have the ids from 0 up to this.
-const ZONE_COUNT: u32 = 6;
-const COURIERS_PER_ZONE: u32 = 7;
+const ZONES_PER_CITY: u32 = 6;
+/// Indexed by city.
+const COURIERS_PER_ZONE: [usize; 3] = [7, 4, 2];
+const ZONE_IDS: Range<ZoneId> = 0..ZONES_PER_CITY * COURIERS_PER_ZONE.len() as u32;
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
 /// Far faster than real traffic, so that a delivery takes seconds.
 const DEGREES_PER_STEP: f64 = 0.000_25;
 const DISPLAYED_SPEED_KPH: u32 = 28;
 /// Idle couriers look for jobs at the same instants, so that they race.
 const STEPS_PER_SEARCH: u64 = 8;
-const MEAN_ORDER_INTERVAL_MS: u64 = 450;
+const MEAN_ORDER_INTERVAL_MS: u64 = 240;
 const OPEN_TIMEOUTS_MS: Range<u32> = 8_000..30_000;
 const DELIVERY_TIMEOUT_MS: u32 = 40_000;
 const RETENTION_MS: u64 = 10 * 60_000;
@@ -36,7 +37,7 @@ const RETENTION_MS: u64 = 10 * 60_000;
 const CALL_TIMEOUT: Duration = Duration::from_secs(300);
 const TOKEN_TTL: Duration = Duration::from_secs(30 * 24 * 3_600);
 
-/// Seeds the city, unless it exists, and simulates it until the future is dropped.
+/// Seeds the cities, unless they exist, and simulates them until the future is dropped.
 ///
 /// The dispatch application must be deployed at `urls`. The simulation carries on through any outage.
 pub async fn run_couriers(urls: &[String], secret: &ClusterSecret) -> anyhow::Result<Infallible> {
@@ -47,20 +48,22 @@ pub async fn run_couriers(urls: &[String], secret: &ClusterSecret) -> anyhow::Re
         let core = CoreConfig { call_timeout: CALL_TIMEOUT, ..CoreConfig::default() };
         Client::new(endpoints.clone(), ClientOptions { token, core, ..ClientOptions::default() })
     };
-    let drivers = seed_city(&connect_client("demo", ADMIN_ROLE)).await?;
+    let drivers = seed_cities(&connect_client("demo", ADMIN_ROLE)).await?;
+    let driver_zones: Vec<_> = drivers.iter().map(|row| row.zone).collect();
     let couriers =
         drivers.into_iter().map(|row| Courier::new(connect_client(&row.id.to_string(), "driver"), row));
     let dispatcher = connect_client("order-desk", "dispatcher");
-    let (never, _) = tokio::join!(create_orders(&dispatcher), join_all(couriers.map(Courier::run_shift)));
+    let (never, _) =
+        tokio::join!(create_orders(&dispatcher, &driver_zones), join_all(couriers.map(Courier::run_shift)));
     Ok(never)
 }
 
 fn get_area(id: ZoneId) -> ZoneArea {
-    ZoneArea { id, zones_per_city: ZONE_COUNT }
+    ZoneArea { id, zones_per_city: ZONES_PER_CITY }
 }
 
-fn generate_driver(rng: &mut SmallRng, index: u32) -> DriverRow {
-    let (zone, now_ms) = (index % ZONE_COUNT, read_unix_time_ms());
+fn generate_driver(rng: &mut SmallRng, index: u32, zone: ZoneId) -> DriverRow {
+    let now_ms = read_unix_time_ms();
     let (lat, lng) = get_area(zone).sample_point(rng);
     DriverRow {
         id: DriverId(index),
@@ -79,11 +82,13 @@ fn generate_driver(rng: &mut SmallRng, index: u32) -> DriverRow {
     }
 }
 
-async fn seed_city(admin: &Client) -> anyhow::Result<Vec<DriverRow>> {
+async fn seed_cities(admin: &Client) -> anyhow::Result<Vec<DriverRow>> {
     let mut rng = SmallRng::seed_from_u64(1);
-    let zones = (0..ZONE_COUNT).map(|id| get_area(id).generate_row(&mut rng)).collect();
+    let zones = ZONE_IDS.map(|id| get_area(id).generate_row(&mut rng)).collect();
+    let driver_zones =
+        ZONE_IDS.flat_map(|id| std::iter::repeat_n(id, COURIERS_PER_ZONE[get_area(id).get_city() as usize]));
     let drivers: Vec<_> =
-        (0..ZONE_COUNT * COURIERS_PER_ZONE).map(|index| generate_driver(&mut rng, index)).collect();
+        (0..).zip(driver_zones).map(|(index, zone)| generate_driver(&mut rng, index, zone)).collect();
     for (name, arguments) in [
         ("seedZones", encode_arguments(&Rows { rows: zones })),
         ("seedDrivers", encode_arguments(&Rows { rows: drivers.clone() })),
@@ -97,13 +102,15 @@ async fn seed_city(admin: &Client) -> anyhow::Result<Vec<DriverRow>> {
     Ok(drivers)
 }
 
-async fn create_orders(dispatcher: &Client) -> Infallible {
+/// Each order is for a random element of `driver_zones`, so a zone's orders are proportional to its couriers.
+async fn create_orders(dispatcher: &Client, driver_zones: &[ZoneId]) -> Infallible {
     let mut rng = SmallRng::from_os_rng();
     // Ids count tenths of a second, so that a restarted demo does not repeat recent ones.
     let mut id = (read_unix_time_ms() / 100 % 1_000_000) as u32;
     loop {
         id += 1;
-        let (zone, timeout_ms) = (rng.random_range(0..ZONE_COUNT), rng.random_range(OPEN_TIMEOUTS_MS));
+        let zone = *driver_zones.choose(&mut rng).expect("the cities have couriers");
+        let timeout_ms = rng.random_range(OPEN_TIMEOUTS_MS);
         let order = get_area(zone).generate_order(&mut rng, id, timeout_ms);
         // An order that fails is skipped.
         dispatcher.mutate("createJob", encode_arguments(&order)).await;

@@ -1,27 +1,35 @@
-//! Bundles the embedded dashboard, and answers its requests with the cluster's URLs and a token.
+//! Bundles the embedded dashboard and tracking page, and answers their requests with the cluster's URLs and a token.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
 use curlew_bundler::bundle_browser_script;
+use curlew_gateway::token::{TokenKey, read_unix_time_ms};
 use curlew_types::ClusterSecret;
-use hyper::Uri;
+use hyper::{StatusCode, Uri};
 use serde_json::json;
 
-use crate::connection::TokenSigner;
+use crate::connection::MINTED_TOKEN_TTL;
 use crate::embedded_sources::{CLIENT_DIRECTORY, write_sources};
 use crate::local::page_server::{PageResult, create_not_found};
 
 const PAGE_DIRECTORY: &str = "examples/dispatch/dashboard";
-const DISPATCHER_ROLE: &str = "dispatcher";
+/// The URL path, the media type and the source file of each static resource.
+const RESOURCES: [(&str, &str, &str); 5] = [
+    ("/", "text/html", "index.html"),
+    ("/main.js", "text/javascript", "main.ts"),
+    ("/track", "text/html", "track.html"),
+    ("/track.js", "text/javascript", "track.ts"),
+    ("/style.css", "text/css", "style.css"),
+];
 
 pub struct Dashboard {
-    page: Bytes,
-    style_sheet: Bytes,
-    script: Bytes,
+    /// The media type and the body, by URL path.
+    resources: HashMap<&'static str, (&'static str, Bytes)>,
     urls: Vec<String>,
-    signer: TokenSigner,
+    key: TokenKey,
 }
 
 impl Dashboard {
@@ -34,25 +42,39 @@ impl Dashboard {
         // It serves the type checker, and extends a file that is not embedded.
         fs::remove_file(page_directory.join("tsconfig.json"))?;
         let aliases = [("@curlew/client", &*client_directory.join("index.ts"))];
-        Ok(Self {
-            page: fs::read(page_directory.join("index.html"))?.into(),
-            style_sheet: fs::read(page_directory.join("style.css"))?.into(),
-            script: bundle_browser_script(&page_directory.join("main.ts"), &aliases)?.code.into(),
-            urls,
-            signer: TokenSigner::new(secret, DISPATCHER_ROLE),
-        })
+        let mut resources = HashMap::new();
+        for (url_path, media_type, file_name) in RESOURCES {
+            let source = page_directory.join(file_name);
+            let body = if file_name.ends_with(".ts") {
+                bundle_browser_script(&source, &aliases)?.code.into()
+            } else {
+                fs::read(source)?.into()
+            };
+            resources.insert(url_path, (media_type, body));
+        }
+        Ok(Self { resources, urls, key: TokenKey::new(secret) })
     }
 
     pub fn get_resource(&self, uri: &Uri) -> PageResult {
         match uri.path() {
-            "/" => Ok(("text/html", self.page.clone())),
-            "/style.css" => Ok(("text/css", self.style_sheet.clone())),
-            "/main.js" => Ok(("text/javascript", self.script.clone())),
-            "/config.json" => {
-                let config = json!({ "urls": self.urls, "token": self.signer.mint_token() });
-                Ok(("application/json", config.to_string().into()))
-            }
-            _ => Err(create_not_found()),
+            "/config.json" => self.create_config(uri.query().unwrap_or_default()),
+            path => self.resources.get(path).cloned().ok_or_else(create_not_found),
         }
+    }
+
+    /// The token is that of a job's customer if `query` has the parameter `job`, and otherwise a dispatcher's.
+    fn create_config(&self, query: &str) -> PageResult {
+        let (subject, role) = match form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "job") {
+            Some((_, job)) => {
+                let job_id: i64 = job
+                    .parse()
+                    .map_err(|_| (StatusCode::BAD_REQUEST, format!("job is {job:?}, expected an integer")))?;
+                (format!("job:{job_id}"), "customer")
+            }
+            None => ("dispatcher".to_owned(), "dispatcher"),
+        };
+        let token = self.key.mint(&subject, &[role.to_owned()], read_unix_time_ms(), MINTED_TOKEN_TTL);
+        let token = token.expect("the pages' subjects and roles are within the limits");
+        Ok(("application/json", json!({ "urls": self.urls, "token": token }).to_string().into()))
     }
 }
