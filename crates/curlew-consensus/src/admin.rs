@@ -10,7 +10,6 @@ use crate::api::Output;
 use crate::bootstrap::check_initialization;
 use crate::context::Context;
 use crate::error::AdminError;
-use crate::membership::RaftId;
 use crate::message::{AdminResult, Body, BootId, ChangeRequest, Command, MemberChange};
 use crate::node::Node;
 use crate::peers::Reports;
@@ -40,8 +39,8 @@ struct Operation {
     answer_deadline: Duration,
     /// `init` has asked a node to act, or has seen a cluster that is forming.
     is_started: bool,
-    /// The boot and the Raft id of the node that `member readmit` first asked.
-    first_addressee: Option<(BootId, RaftId)>,
+    /// The boot that `member readmit` first asked, and whether that node has reported a seal.
+    addressee: Option<(BootId, bool)>,
     request: Request,
 }
 
@@ -79,7 +78,7 @@ impl Operations {
                 retry_at,
                 answer_deadline,
                 is_started,
-                first_addressee: None,
+                addressee: None,
                 request,
             };
             self.pending.insert(context.rng.random(), operation);
@@ -91,10 +90,16 @@ impl Operations {
     pub fn finish_operation(&mut self, context: &mut Context, request_id: u64, result: AdminResult) {
         if let Some(operation) = self.pending.remove(&request_id) {
             // A node that has restarted or rejoined may refuse a repetition of the request that it has carried out.
-            let is_unchanged = (context.peers.get_reports_since(Duration::ZERO))
-                .any(|(_, report)| operation.first_addressee == Some((report.boot_id, report.id)));
-            let result = result.map_err(|error| match operation.request {
-                Request::Readmit(name) if name != context.config.name && !is_unchanged => {
+            let mut boot_ids = context
+                .peers
+                .get_reports_since(Duration::ZERO)
+                .map(|(_, report)| report.boot_id)
+                .chain([context.sender.boot_id]);
+            let result = result.map_err(move |error| match (operation.request, operation.addressee) {
+                (Request::Readmit(name), Some((boot_id, was_sealed)))
+                    if (was_sealed && matches!(error, AdminError::NotSealed(_)))
+                        || boot_ids.all(|id| id != boot_id) =>
+                {
                     AdminError::RecoveryInterrupted(name)
                 }
                 _ => error,
@@ -168,10 +173,11 @@ impl Operation {
             }
             Request::Readmit(name) if reports.contains_key(name) => {
                 send_command(&mut node.context, &reports, name, Command::Readmit { request_id });
-                self.first_addressee.get_or_insert((reports[name].boot_id, reports[name].id));
+                self.addressee.get_or_insert((reports[name].boot_id, false)).1 |=
+                    reports[name].seal.is_some();
             }
             Request::Readmit(name) => match newest.members.contains_key(name) {
-                _ if self.first_addressee.is_some() || !is_overdue => {}
+                _ if self.addressee.is_some() || !is_overdue => {}
                 true => return Err(AdminError::MemberSilent(name.clone())),
                 false => return Err(AdminError::UnknownMember(name.clone())),
             },

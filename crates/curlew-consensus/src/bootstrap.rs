@@ -127,6 +127,7 @@ pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
     // A removed bootstrap node stays in `removed_names`, so a leader removes it again once the others vote.
     membership.members.entry(name.clone()).or_insert(Member::new(context.config.peers[name].clone(), 0));
     (membership.history, membership.retired_epochs) = (plan.history, plan.retired_epochs);
+    membership.formed_histories = plan.formed_histories;
     membership.may_have_lost_records = plan.may_lose_records;
     membership.outgoing_voters.clear();
     let last_seq = group.get_log().find_last_seq(context.config.read_seq_range);

@@ -119,6 +119,8 @@ pub struct Membership {
     pub(crate) forks: Vec<Fork>,
     /// Every epoch that the nodes of this epoch's recovery knew, ancestors included.
     pub(crate) retired_epochs: BTreeSet<u64>,
+    /// Those of them that were known to have formed. They stay final even if this epoch never forms.
+    pub(crate) formed_histories: BTreeSet<History>,
     /// The recovery that started this epoch may have given up acknowledged records.
     pub(crate) may_have_lost_records: bool,
 }
@@ -151,6 +153,7 @@ impl From<MembershipV1> for Membership {
             removed_names,
             retired_epochs: forks.iter().map(|(history, _)| history.epoch).collect(),
             forks: forks.into_iter().map(|(history, last)| Fork { history, last, last_seq: None }).collect(),
+            formed_histories: BTreeSet::new(),
             may_have_lost_records: false,
         }
     }

@@ -122,6 +122,7 @@ pub(crate) struct RecoveryPlan {
     pub log_end: (History, LogPosition),
     pub term: u64,
     pub retired_epochs: BTreeSet<u64>,
+    pub formed_histories: BTreeSet<History>,
     /// The sealed members. The epoch has formed once they all vote.
     pub awaited_names: BTreeSet<NodeName>,
     pub may_lose_records: bool,

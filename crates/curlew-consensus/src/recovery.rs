@@ -204,7 +204,9 @@ impl Recovery {
             let mut reports = round.reports.clone();
             reports.retain(|name, _| surveyed.contains_key(name));
             let sealed = ProbeRound { reports: &reports, memberships: round.memberships.clone(), ..*round };
-            self.phase = self.plan_epoch(&sealed, epoch)?;
+            // A refusal would claim that nothing has changed.
+            let interruption = || AdminError::RecoveryInterrupted(join_names(surveyed.keys()).into());
+            self.phase = self.plan_epoch(&sealed, epoch).map_err(|_| interruption())?;
         }
         let Phase::Starting { chosen, plan } = &self.phase else {
             return Ok(Some(Vec::new()));
@@ -263,7 +265,9 @@ impl Recovery {
         let chosen = sealed.choose_bootstrap_node(self.source_name.as_ref())?;
         let (kept, reports) = (&sealed.reports[chosen], sealed.reports.values());
         let seals = reports.clone().filter_map(|report| report.seal.as_ref());
-        let histories = (seals.clone().flat_map(|seal| seal.formed_histories.iter().copied()))
+        let formed_histories =
+            BTreeSet::from_iter(seals.clone().flat_map(|seal| seal.formed_histories.iter().copied()));
+        let histories = (formed_histories.iter().copied())
             .chain(reports.clone().flat_map(|report| [report.log_end.0, report.membership_key.0]));
         let is_inherited = |history: &History| {
             *history == kept.log_end.0 || kept.forks.iter().any(|fork| fork.history == *history)
@@ -280,6 +284,7 @@ impl Recovery {
                 .copied()
                 .filter(|known| *known != epoch)
                 .collect(),
+            formed_histories,
             awaited_names: sealed.reports.keys().cloned().collect(),
             may_lose_records: !self.lost_names.is_empty()
                 || abandons_epoch

@@ -26,7 +26,14 @@ pub(crate) struct Seal {
 }
 
 impl Seal {
+    pub fn record_formed(&mut self, history: History) {
+        self.formed_histories.insert(history);
+        self.known_epochs.insert(history.epoch);
+    }
+
+    /// Records the epochs that `membership` shows to have formed.
     pub fn record_if_formed(&mut self, membership: &Membership) {
+        membership.formed_histories.iter().for_each(|history| self.record_formed(*history));
         if membership.is_formed() {
             self.formed_histories.insert(membership.history);
             self.known_epochs.extend(membership.list_epochs());

@@ -14,8 +14,8 @@ fn is_in_lineage(node: &Node, epoch: u64) -> bool {
         || identity.is_some_and(|own| own.history.epoch == epoch || own.retired_epochs.contains(&epoch))
 }
 
-/// Seals this node, if it is not sealed, and applies `change` to the seal.
-pub(crate) fn update_seal(node: &mut Node, change: impl FnOnce(&mut Seal)) {
+/// Returns the seal that holds every epoch which this node knows of.
+fn build_seal(node: &Node) -> Seal {
     let mut seal = node.seal.get_seal().cloned().unwrap_or_default();
     if let Some(identity) = node.trust.get_identity() {
         seal.known_epochs.extend(identity.retired_epochs.iter().chain([&identity.history.epoch]));
@@ -23,6 +23,12 @@ pub(crate) fn update_seal(node: &mut Node, change: impl FnOnce(&mut Seal)) {
     seal.known_epochs.extend(node.group.get_log_end_membership().list_epochs());
     seal.record_if_formed(node.group.get_membership());
     seal.record_if_formed(node.context.peers.get_newest());
+    seal
+}
+
+/// Seals this node, if it is not sealed, and applies `change` to the seal.
+pub(crate) fn update_seal(node: &mut Node, change: impl FnOnce(&mut Seal)) {
+    let mut seal = build_seal(node);
     change(&mut seal);
     if !node.seal.is_sealed() {
         tracing::warn!("this node is sealed by a forced recovery, and neither votes nor serves");
@@ -53,7 +59,8 @@ fn replace_seal(node: &mut Node, seal: Option<Seal>) {
 /// Seals this node if `report` shows a formed epoch of its cluster that its own epoch has not retired.
 pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
     let Some(own) = node.get_own_history() else { return };
-    if let Some(reported) = report.membership.as_deref().filter(|_| report.condition != Condition::Empty)
+    let reported = report.membership.as_deref().filter(|_| report.condition != Condition::Empty);
+    if let Some(reported) = reported
         && reported.history.cluster_id == own.cluster_id
         && reported.history != own
     {
@@ -67,12 +74,10 @@ pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
             set_successor(node, reported.history.epoch);
         }
     }
-    for history in report.seal.iter().flat_map(|seal| &seal.formed_histories) {
+    let retired = reported.iter().flat_map(|reported| &reported.formed_histories);
+    for history in report.seal.iter().flat_map(|seal| &seal.formed_histories).chain(retired) {
         if history.cluster_id == own.cluster_id && !is_in_lineage(node, history.epoch) {
-            update_seal(node, |seal| {
-                seal.formed_histories.insert(*history);
-                seal.known_epochs.insert(history.epoch);
-            });
+            update_seal(node, |seal| seal.record_formed(*history));
         }
     }
 }
@@ -94,7 +99,7 @@ pub(crate) fn find_serving_membership(node: &Node) -> Option<&Arc<Membership>> {
         let membership = report.membership.as_ref().unwrap_or(newest);
         let is_known =
             membership.history == report.membership_key.0 && !node.context.peers.is_foreign(report);
-        let is_latest = node.seal.get_seal().is_none_or(|seal| seal.is_covered_by(membership));
+        let is_latest = build_seal(node).is_covered_by(membership);
         (is_known && is_latest && membership.is_formed()).then_some(membership)
     })
 }

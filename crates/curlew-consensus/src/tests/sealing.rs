@@ -174,6 +174,42 @@ fn acknowledged_recovery_survives_a_crash_of_its_node() {
 }
 
 #[test]
+fn recovery_stays_final_while_the_next_one_cannot_form() {
+    let (mut cluster, [old_side @ .., recovered, wiped]) = start_cluster::<5>();
+    cluster.isolate(&[recovered, wiped]);
+    recover_on(&mut cluster, recovered);
+    commit_on(&mut cluster, &[recovered, wiped], 3);
+    let last_seq = cluster.get_process(recovered).state.last_seq;
+    wipe(&mut cluster, wiped);
+    cluster.nodes[wiped].sync_latency = seconds(5);
+    cluster.run_for(seconds(2));
+    assert_eq!(run_recovery(&mut cluster, recovered, &old_side), Ok(()));
+    cluster.kill(wiped);
+    assert!(cluster.get_status(recovered).membership.is_forming());
+
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &old_side);
+    assert_eq!(
+        readmit_member(&mut cluster, recovered, recovered),
+        Err(AdminError::NotSealed(get_name(recovered)))
+    );
+    recover_on(&mut cluster, recovered);
+    assert_eq!(cluster.get_process(recovered).state.last_seq, last_seq);
+}
+
+#[test]
+fn recovery_that_fails_after_sealing_is_not_reported_as_refused() {
+    let (mut cluster, [a, b, removed]) = start_cluster();
+    cluster.isolate(&[removed]);
+    assert_eq!(remove_member(&mut cluster, a, removed), Ok(()));
+    cluster.nodes[removed].sync_latency = milliseconds(500);
+    let id = start_recovery(&mut cluster, removed, &[a, b], None);
+    wait_until_sealed(&mut cluster, &[removed]);
+    cluster.heal();
+    assert_eq!(cluster.wait_for_admin(id), Err(AdminError::RecoveryInterrupted(get_name(removed))));
+}
+
+#[test]
 fn seal_is_passed_on_and_survives_restarts_without_the_recovered_side() {
     let (mut cluster, [recovered, old_side @ ..]) = recover_beside_majority::<5>();
     cluster.blocked_links.retain(|&(from, to)| from != old_side[3] && to != old_side[3]);
