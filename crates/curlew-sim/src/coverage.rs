@@ -91,6 +91,7 @@ define_kinds! {
         CommitBesideNewEpoch,
         ReturnDuringRecovery,
         RivalEpochsServed,
+        SecondRecovery,
         DivergedEpochAbandoned,
         MemberChangedInSplit,
         SealedByCommand,

@@ -28,4 +28,4 @@ mod world;
 
 pub use coverage::Coverage;
 pub use run::{Failure, Report, THREAD_STACK_BYTES, run_seed};
-pub use sweep::{Sweep, run_seeds};
+pub use sweep::{Sweep, has_split, run_seeds};

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use curlew_sim::{THREAD_STACK_BYTES, run_seed, run_seeds};
+use curlew_sim::{THREAD_STACK_BYTES, has_split, run_seed, run_seeds};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -33,6 +33,9 @@ enum Command {
         /// The number of failures after which no more seeds start.
         #[arg(long, default_value_t = 10)]
         max_failures: usize,
+        /// Skip the seeds that do not split and recover their cluster.
+        #[arg(long)]
+        only_splits: bool,
     },
     /// Runs one seed, and prints its trace with the nodes' logs.
     Replay {
@@ -58,9 +61,9 @@ enum Command {
     },
 }
 
-fn run_range(first: u64, count: u64, thread_count: usize, max_failure_count: usize) -> bool {
+fn run_range(seeds: impl Iterator<Item = u64> + Send, thread_count: usize, max_failure_count: usize) -> bool {
     let started_at = Instant::now();
-    let sweep = run_seeds(first..first.saturating_add(count), thread_count, max_failure_count);
+    let sweep = run_seeds(seeds, thread_count, max_failure_count);
     print!("{}", sweep.coverage);
     sweep.failures.iter().for_each(|failure| println!("{failure}"));
     println!(
@@ -99,8 +102,9 @@ fn count_threads(requested: Option<usize>) -> usize {
 
 fn main() -> anyhow::Result<ExitCode> {
     let has_passed = match Command::parse() {
-        Command::Run { first, count, threads, max_failures } => {
-            run_range(first, count, count_threads(threads), max_failures)
+        Command::Run { first, count, threads, max_failures, only_splits } => {
+            let seeds = (first..first.saturating_add(count)).filter(|&seed| !only_splits || has_split(seed));
+            run_range(seeds, count_threads(threads), max_failures)
         }
         Command::Replay { seed, messages } => replay_seed(seed, messages)?,
         Command::Plant { names, scratch_directory, count, threads } => {

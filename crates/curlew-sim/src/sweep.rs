@@ -1,10 +1,13 @@
 //! Runs a range of seeds on several threads.
 
-use std::ops::Range;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
+
 use std::time::Duration;
 
+use rand::SeedableRng;
+
+use crate::config::Config;
+use crate::random::Random;
 use crate::{Coverage, Failure, THREAD_STACK_BYTES, run_seed};
 
 /// The results of a range of seeds.
@@ -24,13 +27,22 @@ pub struct Sweep {
     pub failures: Vec<Failure>,
 }
 
+/// Returns whether the settings of `seed` split a cluster of several members.
+pub fn has_split(seed: u64) -> bool {
+    let config = Config::draw(&mut Random::seed_from_u64(seed));
+    config.has_split && config.member_count > 1
+}
+
 /// Runs `seeds` on `thread_count` threads, and starts no more once `max_failure_count` have failed.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize, max_failure_count: usize) -> Sweep {
-    let (next_seed, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
+pub fn run_seeds(
+    seeds: impl Iterator<Item = u64> + Send,
+    thread_count: usize,
+    max_failure_count: usize,
+) -> Sweep {
+    let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
+    let take_seed = || seeds.lock().expect("no thread panics with the lock").next();
     let run_thread = || {
-        while let seed = next_seed.fetch_add(1, Ordering::Relaxed)
-            && seed < seeds.end
-        {
+        while let Some(seed) = take_seed() {
             let result = run_seed(seed, false);
             let mut sweep = sweep.lock().expect("no thread panics with the lock");
             match result {

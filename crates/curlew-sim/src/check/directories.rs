@@ -3,7 +3,7 @@
 use curlew_consensus::{EntryPayload, StoredLog};
 use curlew_protocol::admin::ReadmitReport;
 use curlew_replica::StoredData;
-use curlew_state::{Batch, Version};
+use curlew_state::Batch;
 use curlew_storage::{Disk, MemoryDisk, Wal, WalConfig};
 use curlew_types::parallel::run_serially;
 use curlew_types::{Cursor, Epoch};
@@ -11,19 +11,6 @@ use curlew_types::{Cursor, Epoch};
 use super::Checker;
 
 const KEPT_FILE_PREFIX: &str = "node-superseded-";
-
-/// Identifies the state after the last record of a directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct StateId {
-    pub cursor: Cursor,
-    hash: u128,
-}
-
-impl From<&Version> for StateId {
-    fn from(version: &Version) -> Self {
-        Self { cursor: Cursor::end_of(version.epoch(), version.seq()), hash: version.compute_hash() }
-    }
-}
 
 /// Returns a disk with the files of `disk` whose names start with `prefix`, under the rest of their names.
 fn copy_files(disk: &MemoryDisk, prefix: &str) -> MemoryDisk {
@@ -42,19 +29,19 @@ fn load_files(disk: &MemoryDisk, prefix: &str) -> Option<StoredData> {
     StoredData::load(copy_files(disk, prefix).to_shared(), run_serially).ok()
 }
 
-/// Returns the state of the data directory on `disk`, unless it is empty or unreadable.
-pub(super) fn load_state_id(disk: &MemoryDisk) -> Option<StateId> {
-    load_files(disk, "").map(|data| StateId::from(&data.version))
+/// Returns the end of the data directory on `disk`, unless it is empty or unreadable.
+pub(super) fn load_end_cursor(disk: &MemoryDisk) -> Option<Cursor> {
+    load_files(disk, "").map(|data| data.version.cursor())
 }
 
-/// Returns whether a set of kept files on `disk` gives the state `expected`.
-pub(super) fn has_kept_state(disk: &MemoryDisk, expected: StateId) -> bool {
+/// Returns whether a set of kept files on `disk` can be read through `expected`.
+pub(super) fn has_kept_files(disk: &MemoryDisk, expected: Cursor) -> bool {
     let files = disk.get_file_sizes();
     let names = files.iter().map(|(name, _)| name).filter(|name| name.starts_with(KEPT_FILE_PREFIX));
     let mut prefixes = Vec::from_iter(names.filter_map(|name| name.split_inclusive('.').next()));
     prefixes.dedup();
     let mut kept = prefixes.into_iter().filter_map(|prefix| load_files(disk, prefix));
-    kept.any(|data| StateId::from(&data.version) == expected)
+    kept.any(|data| data.version.cursor() == expected)
 }
 
 /// The records on a node's disk.
@@ -98,10 +85,10 @@ impl Checker {
         (is_in_log || version.seq() <= held.committed.position.seq).then(|| version.cursor())
     }
 
-    /// Returns whether the history of `epoch` passes through the state `id`.
-    pub(super) fn contains_state(&self, epoch: Epoch, id: StateId) -> bool {
+    /// Returns whether the history of `epoch` passes through `end`, whose branch names the leader that wrote it.
+    pub(super) fn contains_cursor(&self, epoch: Epoch, end: Cursor) -> bool {
         let mut versions = self.get_history(epoch).entries.iter().map(|(_, version)| version);
-        versions.any(|version| version.seq() == id.cursor.position.seq && StateId::from(version) == id)
+        versions.any(|version| version.cursor() == end)
     }
 
     /// Checks that the files that `report` names are on `disk`, and that it counts their records which some epoch that
@@ -116,11 +103,16 @@ impl Checker {
         let is_consistent = |&epoch: &Epoch| {
             let shared_count = self.count_shared_records(kept_epoch, epoch).1 as u64;
             let min_shared_count = shared_count.min(kept.committed_seq.0);
-            if self.contains_state(epoch, StateId::from(&kept.version)) {
+            if self.contains_cursor(epoch, kept.version.cursor()) {
                 missing_count == 0
             } else {
-                (kept.committed_seq.0 - min_shared_count..=kept_count - min_shared_count)
-                    .contains(&missing_count)
+                // An epoch that never formed has acknowledged none of the records that its recovery committed.
+                let min_count = if self.epochs[&kept_epoch].is_formed {
+                    kept.committed_seq.0 - min_shared_count
+                } else {
+                    0
+                };
+                (min_count..=kept_count - min_shared_count).contains(&missing_count)
             }
         };
         let mut other_epochs = self.epochs.keys().filter(|epoch| **epoch != kept_epoch);

@@ -17,11 +17,11 @@ use curlew_consensus::{Membership, Status};
 use curlew_protocol::admin::{AdminRequest, ReadmitReport};
 use curlew_protocol::link::Role;
 use curlew_replica::Driver;
-use curlew_types::{CallError, Epoch, ErrorOutcome};
+use curlew_types::{CallError, Cursor, Epoch, ErrorOutcome};
 
 use super::EpochSource;
 use super::commands::{Command, CommandIndex, CommandLog};
-use super::directories::{HeldRecords, StateId, has_kept_state, load_state_id};
+use super::directories::{HeldRecords, has_kept_files, load_end_cursor};
 use crate::coverage::Path;
 use crate::faults::RecoveryStep;
 use crate::host::{list_members, parse_host};
@@ -66,8 +66,8 @@ struct NodeRecord {
     awaiting_epochs: Vec<(Epoch, Duration)>,
     /// The members that it knew of when it was last sealed.
     known_members: Vec<HostId>,
-    /// The states that its kept files must give.
-    kept_states: Vec<StateId>,
+    /// The end of each set of files that it must keep.
+    kept_ends: Vec<Cursor>,
 }
 
 fn is_participating(status: &Status) -> bool {
@@ -179,7 +179,7 @@ impl World {
         let (now, is_first) = (self.now, self.servers[host].get_status().is_none());
         let node = self.get_node_record(host);
         if status.role == Role::Sealed && node.seal.is_none() {
-            let epoch = node.epoch.map_or(Epoch::default(), |(epoch, _)| epoch);
+            let epoch = node.epoch.map_or(status.membership.get_epoch(), |(epoch, _)| epoch);
             node.seal = Some((now, epoch));
             node.known_members = list_members(&status.membership).collect();
             if !is_first {
@@ -278,11 +278,11 @@ impl World {
         if is_moving
             && self.checker.epochs.contains_key(&epoch)
             && !self.faults.is_damaged(host)
-            && let Some(state) = load_state_id(&self.servers[host].disk)
-            && state.cursor.epoch != epoch
-            && !self.checker.contains_state(epoch, state)
+            && let Some(end) = load_end_cursor(&self.servers[host].disk)
+            && end.epoch != epoch
+            && !self.checker.contains_cursor(epoch, end)
         {
-            self.get_node_record(host).kept_states.push(state);
+            self.get_node_record(host).kept_ends.push(end);
             self.checker.coverage.record(Path::KeptFilesChecked);
             self.check_kept_states(host);
             self.reach_recovery_step(host, RecoveryStep::InstallingCheckpoint);
@@ -290,9 +290,9 @@ impl World {
     }
 
     pub fn check_kept_states(&self, host: HostId) {
-        for &state in self.checker.recovery.nodes.get(&host).iter().flat_map(|node| &node.kept_states) {
-            let is_kept = has_kept_state(&self.servers[host].disk, state);
-            assert!(is_kept, "n{host} has replaced its data through {}, and has not kept it", state.cursor);
+        for &end in self.checker.recovery.nodes.get(&host).iter().flat_map(|node| &node.kept_ends) {
+            let is_kept = has_kept_files(&self.servers[host].disk, end);
+            assert!(is_kept, "n{host} has replaced its data through {end}, and has not kept it");
         }
     }
 
@@ -300,7 +300,7 @@ impl World {
     pub(super) fn monitor_seals(&mut self) {
         for host in self.get_nodes() {
             if self.faults.is_damaged(host) {
-                self.get_node_record(host).kept_states.clear();
+                self.get_node_record(host).kept_ends.clear();
             }
             self.check_sealed_service(host);
             self.get_nodes().for_each(|peer| self.check_contact(host, peer));

@@ -20,7 +20,7 @@ impl World {
     /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
     pub fn update_fault_budget(&mut self) {
         self.adopt_recovered_members();
-        self.readmit_rolled_back_member();
+        self.readmit_sealed_member();
         let servers = &self.servers;
         self.faults.damaged_since.retain(|&host, damaged_at| {
             let is_restarted =
@@ -58,14 +58,20 @@ impl World {
         }
     }
 
-    /// A disk that is rolled back to before a recovery holds a retired epoch, so its node waits for the operator.
-    fn readmit_rolled_back_member(&mut self) {
+    /// A node that was rolled back to before a recovery, or was no member in it, holds a retired epoch and is sealed.
+    fn readmit_sealed_member(&mut self) {
         let needs_readmission = |host: &HostId| {
             let reason =
                 self.servers[*host].get_status().and_then(|status| status.not_ready_reason.as_deref());
             reason.is_some_and(|reason| reason.contains("keeps its files") && !reason.contains("contradicts"))
         };
-        let host = self.faults.damaged_since.keys().copied().find(needs_readmission);
+        let host = self
+            .faults
+            .damaged_since
+            .keys()
+            .copied()
+            .chain(self.faults.changing_member)
+            .find(needs_readmission);
         if let Some(host) = host.filter(|_| self.checker.count_epochs() > 1 && !self.faults.is_readmitting) {
             self.faults.is_readmitting = true;
             let request = AdminRequest::ReadmitMember { name: self.servers[host].name.clone() };
@@ -162,10 +168,7 @@ impl World {
         }
         self.checker.may_change_epoch = true;
         for host in self.faults.members.clone() {
-            let downtime = Duration::from_millis(self.random.random_range(1..300));
-            self.restart_process(host, Exit::PowerLoss, downtime);
-            let disk = &self.servers[host].disk;
-            disk.restore_image(&disk.capture_image(), false);
+            self.copy_disk(host);
             self.faults.damaged_since.insert(host, self.now);
         }
         self.recover_when_all_answer();

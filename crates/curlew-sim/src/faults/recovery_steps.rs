@@ -155,6 +155,13 @@ impl World {
     fn inject_step_fault(&mut self, host: HostId, step: RecoveryStep, crash_path: Path) {
         let is_crash = self.random.random();
         let fault = self.random.draw_item(if is_crash { &StepFault::CRASHES } else { &StepFault::OTHERS });
+        // These two matter most at one step each.
+        let fault = match step {
+            _ if is_crash || self.random.random_bool(0.6) => fault,
+            RecoveryStep::Sealed => StepFault::Wipe,
+            RecoveryStep::ReadmitRequested => StepFault::FullDisk,
+            _ => fault,
+        };
         let duration = self.random.draw_millis(20, 4000);
         trace!(self, "FAULT {fault:?} at {step:?} of n{host} for {duration:?}");
         self.checker.coverage.record_if(is_crash, crash_path);

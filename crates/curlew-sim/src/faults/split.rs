@@ -85,7 +85,15 @@ impl World {
         self.faults.split.repairs.truncate(1);
         self.faults.split.repairs[0].choose_epoch(chosen_epoch);
         self.start_split_load(RETURN_LOAD_DURATION);
-        self.bring_back_nodes(&lost_nodes);
+        if chosen_epoch == Some(epochs[0]) && self.random.random_bool(0.3) {
+            // The lost side returns during a second recovery, which must lose nothing.
+            self.checker.coverage.record(Path::SecondRecovery);
+            self.faults.split.data_holders.clone().into_iter().for_each(|host| self.copy_disk(host));
+            let delay = self.random.draw_millis(2000, 8000);
+            self.undo_after(delay, move |world| world.bring_back_nodes(&lost_nodes));
+        } else {
+            self.bring_back_nodes(&lost_nodes);
+        }
         let final_epoch = self.wait_for_repairs()[0];
         if let Some(epoch) = chosen_epoch {
             let (record_count, kept_count) = self.checker.count_shared_records(epoch, final_epoch);
@@ -142,7 +150,10 @@ impl World {
             }
         }
         let intact_count = self.random.random_range(1..=max_minority_count);
-        kept.iter().skip(intact_count).for_each(|&host| self.replace_disk(host));
+        for &host in kept.iter().skip(intact_count) {
+            let downtime = self.random.draw_millis(5, 1000);
+            if self.random.random() { self.wipe_disk(host, downtime) } else { self.copy_disk(host) }
+        }
         self.schedule_lost_side_events(&lost);
         lost
     }
@@ -163,12 +174,9 @@ impl World {
         self.faults.split.closed_routes.extend(routes);
     }
 
-    /// Restarts a member of the kept side on an empty disk, or on a copy of its files.
-    fn replace_disk(&mut self, host: HostId) {
-        let downtime = self.random.draw_millis(5, 1000);
-        if self.random.random() {
-            return self.wipe_disk(host, downtime);
-        }
+    /// Restarts `host` on a copy of its files.
+    pub fn copy_disk(&mut self, host: HostId) {
+        let downtime = Duration::from_millis(self.random.random_range(1..300));
         self.restart_process(host, Exit::PowerLoss, downtime);
         let disk = &self.servers[host].disk;
         disk.restore_image(&disk.capture_image(), false);

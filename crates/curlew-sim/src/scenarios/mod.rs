@@ -21,6 +21,7 @@ mod power_loss_after_promotion;
 mod power_loss_after_recovery;
 mod power_loss_after_removal;
 mod recovery_ahead_of_reports;
+mod recovery_beside_majority;
 mod refresh_during_revocation;
 mod retry_after_expiry;
 mod retry_after_narrowing_deploy;

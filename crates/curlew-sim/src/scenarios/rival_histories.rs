@@ -17,7 +17,7 @@ pub(super) fn recover_on(world: &mut World, host: HostId) {
     world.wait_until("the recovery has ended", |world| world.servers[host].is_ready());
 }
 
-fn wait_until_sealed(world: &mut World, host: HostId) {
+pub(super) fn wait_until_sealed(world: &mut World, host: HostId) {
     world.wait_until("the node is sealed", |world| {
         world.servers[host].get_status().is_some_and(|status| status.role == Role::Sealed)
     });
