@@ -325,8 +325,9 @@ impl Core {
                 || overdue_position
                     .is_some_and(|end| self.rooms.has_unread_through(&connection.listener, end))
         };
-        let behind =
-            !self.upstream.is_stream_current(self.now) || queued_is_behind.unwrap_or_else(has_overdue_events);
+        let behind = !self.upstream.is_stream_current(self.now)
+            || self.upstream.follows_pause(self.now, self.now.saturating_sub(self.next_tick_at))
+            || queued_is_behind.unwrap_or_else(has_overdue_events);
         let seq = cursor.map(|cursor| cursor.position.seq);
         connection.queued_heartbeat_is_behind = Some(behind);
         let branch = limit.branch.filter(|branch| branch.is_random());

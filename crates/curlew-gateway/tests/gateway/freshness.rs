@@ -1,5 +1,7 @@
 //! A heartbeat says `behind` whenever the listener's events are overdue, wherever they wait.
 
+use std::time::Duration;
+
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use serde_json::json;
 
@@ -53,4 +55,15 @@ fn a_listener_whose_buffered_events_wait_for_a_join_is_behind() {
     simulation.cluster.nodes[0].is_busy = false;
     assert_eq!(simulation.read_transcript(0, 100), ["a 1", "joined 1"]);
     assert_eq!(send_pings(&mut simulation, 1), [false]);
+}
+
+#[test]
+fn a_gateway_is_behind_for_a_second_after_its_process_was_paused_for_one() {
+    for (pause_ms, expected) in [(700, [false; 3]), (3_000, [true, true, false])] {
+        let mut simulation = start_simulation();
+        simulation.now += Duration::from_millis(pause_ms);
+        // A node that was paused too reports that it serves, before it hears of the records that it has missed.
+        simulation.run_for_ms(250);
+        assert_eq!(send_pings(&mut simulation, 3), expected, "after a pause of {pause_ms} ms");
+    }
 }

@@ -29,6 +29,8 @@ pub(super) struct StreamFreshness {
     probe: Option<Probe>,
     next_probe_at: Duration,
     was_last_probe_late: bool,
+    /// Until this time, no check has had the time to show what the stream missed during a pause of the process.
+    unmeasured_until: Duration,
 }
 
 impl StreamFreshness {
@@ -36,6 +38,17 @@ impl StreamFreshness {
     pub fn is_late(&self, now: Duration) -> bool {
         self.was_last_probe_late
             || self.probe.as_ref().is_some_and(|probe| now >= probe.first_sent_at + MAX_DELAY)
+    }
+
+    pub fn record_pause(&mut self, now: Duration, pause: Duration) {
+        if pause >= MAX_DELAY {
+            self.unmeasured_until = now + MAX_DELAY;
+        }
+    }
+
+    /// Returns whether a long pause has just ended. `tick_delay` shows one that is not recorded yet.
+    pub fn follows_pause(&self, now: Duration, tick_delay: Duration) -> bool {
+        now < self.unmeasured_until || tick_delay >= MAX_DELAY
     }
 
     /// Returns the frontier of `MAX_DELAY` ago.

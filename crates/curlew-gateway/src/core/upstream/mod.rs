@@ -255,6 +255,12 @@ impl Upstream {
     /// Discounts a period in which this process did not run.
     pub fn discount_pause(&mut self, now: Duration, pause: Duration) {
         self.availability.discount_pause(now, pause);
+        self.freshness.record_pause(now, pause);
+    }
+
+    /// See [`StreamFreshness::follows_pause`].
+    pub fn follows_pause(&self, now: Duration, tick_delay: Duration) -> bool {
+        self.freshness.follows_pause(now, tick_delay)
     }
 
     /// Keeps the links to all nodes open for a while.
