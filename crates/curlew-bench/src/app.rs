@@ -13,11 +13,18 @@ use serde::{Deserialize, Serialize};
 /// A file of [`SOURCES`], a text in it, and what replaces the first occurrence of that text.
 pub(crate) type SourceEdit = (&'static str, &'static str, &'static str);
 
-/// What a profile adds to the application.
+/// A source file that a profile adds to the application, which exports all of it.
 pub(crate) struct Extension {
-    /// The name and the text of a new file.
-    pub file: (&'static str, &'static str),
-    pub edits: &'static [SourceEdit],
+    pub file_name: &'static str,
+    pub text: &'static str,
+}
+
+impl Extension {
+    pub fn extend_sources(&self, sources: &mut Vec<(&'static str, String)>) {
+        let (_, entry) = sources.iter_mut().find(|(name, _)| *name == "app.ts").expect("app.ts is a source");
+        entry.push_str(&format!("export * from \"./{}\";\n", self.file_name.trim_end_matches(".ts")));
+        sources.push((self.file_name, self.text.to_owned()));
+    }
 }
 
 /// Makes the access function of `zone` read its row of `zones`, and `drivers`, which most writes change.
@@ -94,6 +101,8 @@ pub enum Room {
     Zone(ZoneId),
     /// `driver:ID`.
     Driver(DriverId),
+    /// `tracking:ID`, which only `national` has.
+    Tracking(DriverId),
     /// `archive:jobs`.
     Archive,
 }
@@ -103,6 +112,7 @@ impl fmt::Display for Room {
         match self {
             Self::Zone(zone) => write!(formatter, "zone:{zone}"),
             Self::Driver(driver) => write!(formatter, "driver:{driver}"),
+            Self::Tracking(driver) => write!(formatter, "tracking:{driver}"),
             Self::Archive => formatter.write_str("archive:jobs"),
         }
     }
@@ -115,6 +125,7 @@ impl FromStr for Room {
         let room = match address.split_once(':') {
             Some(("zone", key)) => key.parse().ok().map(Self::Zone),
             Some(("driver", key)) => key.parse().ok().map(Self::Driver),
+            Some(("tracking", key)) => key.parse().ok().map(Self::Tracking),
             Some(("archive", "jobs")) => Some(Self::Archive),
             _ => None,
         };

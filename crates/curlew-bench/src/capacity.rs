@@ -1,4 +1,4 @@
-//! The rule by which a run of `capacity` passes, and the search for the highest multiple that does.
+//! The rule by which a run of `capacity` or `national` passes, and the search for the highest multiple that does.
 
 use std::ops::Range;
 use std::path::Path;
@@ -6,9 +6,12 @@ use std::path::Path;
 use serde::Serialize;
 
 use crate::fault_cost::compute_fault_costs;
-use crate::measure::DeliveryMetrics;
+use crate::measure::{LateSlots, sum_slots};
 use crate::{BenchError, LocalOptions, Profile, Summary, Workload};
 
+const FULL_RUN_US: u64 = 600_000_000;
+const MAX_LATE_SHARE: f64 = 0.001;
+/// In a shorter run, the fault and the remaining time each get half of a full run's allowance.
 const MAX_LATE_SECONDS: f64 = 0.3;
 const MAX_REMAINING_LATE_SHARE: f64 = 0.0005;
 const FIRST_MULTIPLE: f64 = 4.0;
@@ -28,19 +31,41 @@ pub struct CapacityAttempt {
     pub generator_saturated: bool,
 }
 
-/// Returns whether `deliveries` pass. Only the fault nearest to the middle of `interval_us` has an allowance,
-/// so that an election which the load caused counts towards the remaining time. A run without one fails.
-pub(crate) fn meets_capacity_rule(
-    deliveries: &DeliveryMetrics,
-    interval_us: &Range<u64>,
-    faults_us: &[u64],
-) -> bool {
-    let middle_us = interval_us.start.midpoint(interval_us.end);
-    faults_us.iter().min_by_key(|fault_us| fault_us.abs_diff(middle_us)).is_some_and(|fault_us| {
-        let costs = compute_fault_costs(deliveries, interval_us, &[*fault_us]);
-        costs.late_seconds[0] <= MAX_LATE_SECONDS
-            && costs.remaining_late_share.is_some_and(|share| share <= MAX_REMAINING_LATE_SHARE)
-    })
+/// One kind of answer that must be on time for a load to be carried.
+#[derive(Clone, Debug, Serialize)]
+#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+pub struct CapacityCriterion {
+    pub kind: &'static str,
+    pub is_met: bool,
+    pub late_share: Option<f64>,
+    pub late_seconds: Option<f64>,
+    pub remaining_late_share: Option<f64>,
+}
+
+impl CapacityCriterion {
+    /// Judges `slots`. Only the fault nearest to the middle of `interval_us` has an allowance, so that an
+    /// election which the load caused counts towards the remaining time. A run without a fault fails.
+    pub(crate) fn new(
+        kind: &'static str,
+        slots: &LateSlots,
+        interval_us: &Range<u64>,
+        faults_us: &[u64],
+    ) -> Self {
+        let middle_us = interval_us.start.midpoint(interval_us.end);
+        let fault_us = faults_us.iter().copied().min_by_key(|fault_us| fault_us.abs_diff(middle_us));
+        let costs = compute_fault_costs(slots, interval_us, fault_us.as_slice());
+        let (late_share, late_seconds) =
+            (sum_slots(slots).compute_share(), costs.late_seconds.first().copied());
+        let is_met = late_seconds.is_some_and(|late_seconds| {
+            if interval_us.end - interval_us.start >= FULL_RUN_US {
+                late_share.is_some_and(|share| share <= MAX_LATE_SHARE)
+            } else {
+                late_seconds <= MAX_LATE_SECONDS
+                    && costs.remaining_late_share.is_some_and(|share| share <= MAX_REMAINING_LATE_SHARE)
+            }
+        });
+        Self { kind, is_met, late_share, late_seconds, remaining_late_share: costs.remaining_late_share }
+    }
 }
 
 /// Returns the multiple to try after the highest one that passed and the lowest one that failed, if any.
@@ -107,17 +132,23 @@ mod tests {
         }
     }
 
+    fn is_criterion_met(duration_s: u64, late_slots: &[u64], faults_us: &[u64]) -> bool {
+        let count_slot =
+            |slot| (slot, LateCount { owed: 100, late: 100 * u64::from(late_slots.contains(&slot)) });
+        let slots = (0..duration_s * 20).map(count_slot).collect();
+        CapacityCriterion::new("read", &slots, &(0..duration_s * 1_000_000), faults_us).is_met
+    }
+
+    #[test]
+    fn a_run_of_ten_minutes_is_judged_by_its_late_share_alone() {
+        assert!(is_criterion_met(600, &Vec::from_iter(6_000..6_012), &[300_000_000]));
+        assert!(!is_criterion_met(600, &Vec::from_iter(6_000..6_013), &[300_000_000]));
+        assert!(!is_criterion_met(600, &[], &[]));
+    }
+
     #[test]
     fn only_one_fault_has_an_allowance_and_one_is_required() {
-        let is_passed = |late_slots: &[u64], faults_us: &[u64]| {
-            let mut deliveries = DeliveryMetrics::default();
-            for slot in 0..2_400 {
-                let count = LateCount { owed: 100, late: if late_slots.contains(&slot) { 100 } else { 0 } };
-                deliveries.slots.insert(slot, count);
-                deliveries.all.merge(count);
-            }
-            meets_capacity_rule(&deliveries, &(0..120_000_000), faults_us)
-        };
+        let is_passed = |late_slots: &[u64], faults_us: &[u64]| is_criterion_met(120, late_slots, faults_us);
         assert!(is_passed(&[200, 1_200, 1_201, 1_202, 1_203, 1_204, 1_205], &[60_000_000]));
         assert!(!is_passed(&[1_200, 1_201, 1_202, 1_203, 1_204, 1_205, 1_206], &[60_000_000]));
         assert!(!is_passed(&[200, 201], &[10_000_000, 60_000_000]));

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use crate::BenchError;
-use crate::measure::{DeliveryMetrics, LATE_THRESHOLD_US, LateCount, Measurer, SLOT_US};
+use crate::measure::{LATE_THRESHOLD_US, LateCount, LateSlots, Measurer, SLOT_US, sum_slots};
 
 /// A fault is charged with the late deliveries of this much time after it.
 pub(crate) const FAULT_WINDOW_US: u64 = 10_000_000;
@@ -18,15 +18,15 @@ pub(crate) struct FaultCosts {
     pub remaining_late_share: Option<f64>,
 }
 
-/// Charges each slot of `deliveries`, which are those of `interval_us`, to the last of the ascending
+/// Charges each of `slots`, which are those of `interval_us`, to the last of the ascending
 /// `faults_us` whose window holds it. A window starts with the calls that were in flight and not yet late.
 pub(crate) fn compute_fault_costs(
-    deliveries: &DeliveryMetrics,
+    slots: &LateSlots,
     interval_us: &Range<u64>,
     faults_us: &[u64],
 ) -> FaultCosts {
     let (mut late_counts, mut remaining) = (vec![0; faults_us.len()], LateCount::default());
-    for (slot, count) in &deliveries.slots {
+    for (slot, count) in slots {
         let start_us = interval_us.start + slot * SLOT_US;
         let is_in_window = |fault_us: &u64| {
             *fault_us < start_us + SLOT_US + LATE_THRESHOLD_US && start_us < fault_us + FAULT_WINDOW_US
@@ -36,7 +36,7 @@ pub(crate) fn compute_fault_costs(
             None => remaining.merge(*count),
         }
     }
-    let owed_per_s = deliveries.all.owed.max(1) as f64 * 1e6 / (interval_us.end - interval_us.start) as f64;
+    let owed_per_s = sum_slots(slots).owed.max(1) as f64 * 1e6 / (interval_us.end - interval_us.start) as f64;
     let convert_to_seconds = |late_count: u64| (late_count as f64 / owed_per_s * 1e4).round() / 1e4;
     FaultCosts {
         late_seconds: late_counts.into_iter().map(convert_to_seconds).collect(),
@@ -84,13 +84,12 @@ mod tests {
     #[test]
     fn a_fault_is_charged_with_its_window_and_the_rest_is_the_remaining_share() {
         // 40 s of 2,000 deliveries a second. The faults are at 10 s and 15 s.
-        let mut deliveries = DeliveryMetrics::default();
+        let mut slots = LateSlots::default();
         for slot in 0..800 {
             let late = if matches!(slot, 100 | 198..202 | 300 | 499 | 500) { 100 } else { 0 };
-            deliveries.slots.insert(slot, LateCount { owed: 100, late });
-            deliveries.all.merge(LateCount { owed: 100, late });
+            slots.insert(slot, LateCount { owed: 100, late });
         }
-        let costs = compute_fault_costs(&deliveries, &(7..40_000_007), &[10_000_007, 15_000_007]);
+        let costs = compute_fault_costs(&slots, &(7..40_000_007), &[10_000_007, 15_000_007]);
         assert_eq!(
             costs,
             FaultCosts { late_seconds: vec![0.2, 0.1], remaining_late_share: Some(2.0 / 498.0) }

@@ -55,7 +55,7 @@ pub enum Change {
     Accept(JobId, DriverId),
     /// `completeJob`.
     Complete(JobId, DriverId),
-    /// `updateLocation`, with its `sampledAtMs`.
+    /// `updateLocation` or `reportPosition`, with its `sampledAtMs`.
     Move(DriverId, u64),
     /// The job's timeout, with its due time.
     Expire(JobId, u64),

@@ -77,7 +77,7 @@ struct Arguments {
     /// Multiplies the rows, tasks, connections and call rate.
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = parse_positive)]
     scale: f64,
-    /// The measured time [default: 600 for failover, catch-up, rolling-restart and hot-room, 180 for gps, 150 for interference, 120 for capacity, 90 for overload, 30 for fan-out, transfer and forum, else 60].
+    /// The measured time [default: 600 for failover, catch-up, rolling-restart and hot-room, 180 for gps, 150 for interference, 120 for capacity and national, 90 for overload, 30 for fan-out, transfer and forum, else 60].
     #[arg(long, value_name = "S", value_parser = parse_positive)]
     duration_s: Option<f64>,
     /// The seed of the data and the traffic.
@@ -86,16 +86,16 @@ struct Arguments {
     /// Prints the summary as one JSON object, on the last line.
     #[arg(long)]
     json: bool,
-    /// The rows of all tables [default: 60,000,000 x scale].
+    /// The rows of all tables [default: 60,000,000 x scale, or 80,000,000 for national].
     #[arg(long, value_name = "N")]
     rows: Option<u32>,
-    /// The live jobs, each with a timeout task [default: 400,000 x scale].
+    /// The live jobs, each with a timeout task [default: 400,000 x scale, or 3,600,000 for national].
     #[arg(long, value_name = "N")]
     tasks: Option<u32>,
-    /// The drivers and dashboards [default: 200,000 x scale].
+    /// The drivers, dashboards and customers [default: 200,000 x scale, or 1,000,000 for national].
     #[arg(long, value_name = "N")]
     connections: Option<u32>,
-    /// The calls a second, a fifth of them writes [default: 25,000 x scale].
+    /// The calls a second [default: 25,000 x scale, or 300,000 for national].
     #[arg(long, value_name = "N", value_parser = parse_positive)]
     calls_per_s: Option<f64>,
     /// Multiplies the call rate alone [default: 1, but capacity searches for the highest that passes].
@@ -134,7 +134,7 @@ struct Arguments {
     /// Makes --kills pause the node for this long instead, which closes no connection.
     #[arg(long, value_name = "S", requires = "kills", value_parser = parse_positive)]
     pause_s: Option<f64>,
-    /// Delays the kill of capacity until the leader writes a checkpoint.
+    /// Delays the kill of capacity or national until the leader writes a checkpoint.
     #[arg(long, conflicts_with = "url")]
     kill_in_checkpoint: bool,
     /// Gives the zones' rooms an access function that reads two tables, instead of a role.
@@ -365,7 +365,11 @@ impl Arguments {
                 self.overload != OverloadArguments::default(),
                 profile == Some(Profile::Overload),
             ),
-            ("--kill-in-checkpoint", self.kill_in_checkpoint, profile == Some(Profile::Capacity)),
+            (
+                "--kill-in-checkpoint",
+                self.kill_in_checkpoint,
+                matches!(profile, Some(Profile::Capacity | Profile::National)),
+            ),
             ("--board-rows", self.board_rows.is_some(), profile == Some(Profile::LiveQueries)),
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),

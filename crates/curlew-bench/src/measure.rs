@@ -43,20 +43,35 @@ impl LateCount {
     }
 }
 
+/// Counts by the scheduled time's distance from an interval's start, in units of [`SLOT_US`].
+pub type LateSlots = HashMap<u64, LateCount>;
+
+pub fn merge_slots(slots: &mut LateSlots, other: LateSlots) {
+    other.into_iter().for_each(|(slot, count)| slots.entry(slot).or_default().merge(count));
+}
+
+pub fn sum_slots(slots: &LateSlots) -> LateCount {
+    let mut total = LateCount::default();
+    slots.values().for_each(|count| total.merge(*count));
+    total
+}
+
 /// The deliveries owed for the calls and timeouts that were scheduled in one interval.
 #[derive(Default)]
 pub struct DeliveryMetrics {
     pub all: LateCount,
     pub zone: LateCount,
     pub driver: LateCount,
+    pub tracking: LateCount,
     /// Those of `acceptJob`.
     pub accept: LateCount,
     /// Those whose caller and listener both kept their connections.
     pub surviving: LateCount,
     pub latencies: Latencies,
     pub delivered_count: u64,
-    /// `all`, by the scheduled time's distance from the interval's start in units of [`SLOT_US`].
-    pub slots: HashMap<u64, LateCount>,
+    /// `all` and `accept` over time.
+    pub slots: LateSlots,
+    pub accept_slots: LateSlots,
     start_us: u64,
 }
 
@@ -70,11 +85,13 @@ impl DeliveryMetrics {
         self.all.merge(other.all);
         self.zone.merge(other.zone);
         self.driver.merge(other.driver);
+        self.tracking.merge(other.tracking);
         self.accept.merge(other.accept);
         self.surviving.merge(other.surviving);
         self.latencies.merge(&other.latencies);
         self.delivered_count += other.delivered_count;
-        other.slots.into_iter().for_each(|(slot, count)| self.slots.entry(slot).or_default().merge(count));
+        merge_slots(&mut self.slots, other.slots);
+        merge_slots(&mut self.accept_slots, other.accept_slots);
         self
     }
 }
@@ -139,6 +156,30 @@ impl<'a> Measurer<'a> {
         metrics
     }
 
+    /// Returns whether `write` got no answer from the application, and did not commit.
+    fn has_failed(&self, write: &Write) -> bool {
+        write.outcome.get_seq().is_none() && !self.log.unanswered_commits.contains(&write.change)
+    }
+
+    /// Counts the rejections owed to healthy callers. An `acceptJob` that failed is owed one that never came.
+    pub fn measure_rejections(&self, interval_us: &Range<u64>) -> LateSlots {
+        let mut slots = LateSlots::default();
+        for write in self.list_writes(interval_us) {
+            let is_failed_accept = matches!(write.change, Change::Accept(..)) && self.has_failed(write);
+            let deadline_us = write.scheduled_us + LATE_THRESHOLD_US;
+            let was_unhealthy = |caller: &&Listener| {
+                caller.was_unhealthy(write.scheduled_us..write.received_us.min(deadline_us))
+            };
+            if (is_failed_accept || matches!(write.outcome, Outcome::Rejected { .. }))
+                && !self.clients.get(&write.client).is_some_and(was_unhealthy)
+            {
+                let slot = slots.entry((write.scheduled_us - interval_us.start) / SLOT_US).or_default();
+                slot.add(is_failed_accept || write.received_us > deadline_us);
+            }
+        }
+        slots
+    }
+
     pub fn measure_deliveries(&self, interval_us: &Range<u64>) -> DeliveryMetrics {
         let create_metrics = || DeliveryMetrics::new(interval_us.start);
         let mut listeners_by_room = HashMap::<Room, Vec<&Listener>>::new();
@@ -158,13 +199,11 @@ impl<'a> Measurer<'a> {
         let mut metrics =
             listeners.fold(create_metrics, measure_listener).reduce(create_metrics, DeliveryMetrics::merge);
         // A write that was refused or never answered owes what it would have emitted.
-        let has_failed = |write: &&Write| {
-            write.outcome.get_seq().is_none() && !self.log.unanswered_commits.contains(&write.change)
-        };
-        for write in self.list_writes(interval_us).filter(has_failed) {
+        for write in self.list_writes(interval_us).filter(|write| self.has_failed(write)) {
             let cause = Cause::from(write);
             let driver_room = match write.change {
                 Change::Accept(_, driver) | Change::Complete(_, driver) => Some(Room::Driver(driver)),
+                Change::Move(driver, _) => Some(Room::Tracking(driver)),
                 _ => None,
             };
             for room in [Some(Room::Zone(write.zone)), driver_room].into_iter().flatten() {
@@ -188,6 +227,7 @@ impl<'a> Measurer<'a> {
         let class_count = match room {
             Room::Zone(_) => &mut metrics.zone,
             Room::Driver(_) => &mut metrics.driver,
+            Room::Tracking(_) => &mut metrics.tracking,
             Room::Archive => return false,
         };
         metrics.delivered_count += u64::from(received_us.is_some());
@@ -200,10 +240,12 @@ impl<'a> Measurer<'a> {
         let is_late = latency_us.is_none_or(|latency_us| latency_us > LATE_THRESHOLD_US);
         class_count.add(is_late);
         metrics.all.add(is_late);
+        let slot = (scheduled_us - metrics.start_us) / SLOT_US;
         if is_accept {
+            metrics.accept_slots.entry(slot).or_default().add(is_late);
             metrics.accept.add(is_late);
         }
-        metrics.slots.entry((scheduled_us - metrics.start_us) / SLOT_US).or_default().add(is_late);
+        metrics.slots.entry(slot).or_default().add(is_late);
         if ends.iter().flatten().all(|client| client.stayed_connected(owed_us.clone())) {
             metrics.surviving.add(is_late);
         }
@@ -322,6 +364,19 @@ mod tests {
         );
         // This dashboard made the call, so nobody is owed its event on time.
         assert_eq!(count_late(disconnect(DASHBOARD, OutageCause::Vanished)), [(2, 14), (0, 2), (2, 16)]);
+    }
+
+    #[test]
+    fn a_rejection_is_late_past_100_ms_or_if_the_accept_fails() {
+        let count_late = |edit: fn(&mut Write)| {
+            let edit_rejected = |scenario: &mut Scenario| edit(&mut scenario.history.writes[2]);
+            let slots =
+                measure_scenario(edit_rejected, |measurer| measurer.measure_rejections(&(0..u64::MAX)));
+            sum_slots(&slots)
+        };
+        assert_eq!(count_late(|write| write.received_us += 96_000), LateCount { owed: 1, late: 0 });
+        assert_eq!(count_late(|write| write.received_us += 96_001), LateCount { owed: 1, late: 1 });
+        assert_eq!(count_late(|write| write.outcome = Outcome::Refused), LateCount { owed: 1, late: 1 });
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::run::watch_for_exits;
 use crate::seed_cache::start_seeded_cluster;
 use crate::workload::{MASS_DISCONNECT_FRACTION, MAX_SOCKETS_PER_PROCESS};
 use crate::{
-    Action, BenchError, BroadcastSpec, LoadShape, Overload, Summary, Timeline, Workload, run_on_cluster,
+    Action, BenchError, BroadcastSpec, LoadShape, Mix, Overload, Summary, Timeline, Workload, run_on_cluster,
 };
 
 const CLUSTER_SIZE: usize = 5;
@@ -52,6 +52,8 @@ const CHECKPOINT_INSTALL_MESSAGE: &str = "installing a checkpoint";
 pub enum Profile {
     /// A multiple of the peak load, with the leader killed midway and left down.
     Capacity,
+    /// A million clients, with a position from each driver every 4 s. The leader is killed midway and left down.
+    National,
     /// The peak load, without faults.
     Peak,
     /// The peak load while the leader is killed, and then a fifth of the clients are disconnected.
@@ -142,7 +144,7 @@ impl Profile {
     /// Returns the profile's workload at `scale`, for its default duration.
     pub fn build_workload(self, scale: f64) -> Workload {
         let (shape, duration_s) = match self {
-            Self::Capacity => (LoadShape::Capacity, 120),
+            Self::Capacity | Self::National => (LoadShape::Capacity, 120),
             Self::Peak => (LoadShape::Steady, 60),
             Self::Failover => (LoadShape::MassDisconnect, 600),
             Self::MaxWrites => (LoadShape::WriteSearch, 60),
@@ -159,7 +161,8 @@ impl Profile {
             stalled_share: HOT_STALLED_SHARE,
             ..BroadcastSpec::with_listeners(listener_count)
         });
-        Workload { shape, hot_room, ..Workload::at_scale(scale, Duration::from_secs(duration_s)) }
+        let mix = if self == Self::National { Mix::National } else { Mix::Dispatch };
+        Workload { shape, hot_room, ..Workload::with_mix(mix, scale, Duration::from_secs(duration_s)) }
     }
 
     /// Starts nodes of `curlew_binary`, and runs `workload` on them with the profile's faults.
@@ -172,7 +175,12 @@ impl Profile {
         workload.build_dataset_spec(0)?;
         let has_own_faults = matches!(
             self,
-            Self::Capacity | Self::CatchUp | Self::TimerBurst | Self::Gps | Self::RollingRestart
+            Self::Capacity
+                | Self::National
+                | Self::CatchUp
+                | Self::TimerBurst
+                | Self::Gps
+                | Self::RollingRestart
         );
         require_option(
             options.kill_count.is_none() || !(has_own_faults || self == Self::Overload),
@@ -224,7 +232,9 @@ impl Profile {
         run_on_cluster(workload, &mut cluster, async |cluster, timeline| {
             let faults = async {
                 match self {
-                    Self::Capacity => keep_leader_down(cluster, timeline, options.kills_in_checkpoint).await,
+                    Self::Capacity | Self::National => {
+                        keep_leader_down(cluster, timeline, options.kills_in_checkpoint).await
+                    }
                     Self::CatchUp => pause_and_wipe_followers(cluster, timeline).await,
                     Self::TimerBurst => {
                         kill_leader_during_burst(cluster, timeline, workload.task_count).await

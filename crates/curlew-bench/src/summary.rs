@@ -8,14 +8,14 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use crate::broadcast::{BroadcastResults, ListenerResults};
-use crate::capacity::{CapacityAttempt, meets_capacity_rule};
+use crate::capacity::{CapacityAttempt, CapacityCriterion};
 use crate::check::{HistoryFindings, Violations};
 use crate::fault_cost::{FAULT_WINDOW_US, compute_fault_costs, detect_leader_failures};
 use crate::history::Listener;
 use crate::interference::InterferenceSummary;
 use crate::latency::Latencies;
 use crate::live_queries::summary::WatchSummary;
-use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics};
+use crate::measure::{DeliveryMetrics, Measurer, WriteMetrics, sum_slots};
 use crate::overload::OverloadSummary;
 use crate::search::SearchStep;
 use crate::series::Series;
@@ -103,13 +103,17 @@ pub struct Summary {
     pub late_share: Option<f64>,
     pub late_share_zone: Option<f64>,
     pub late_share_driver: Option<f64>,
+    pub late_share_tracking: Option<f64>,
     pub late_share_hot: Option<f64>,
     pub late_share_accept: Option<f64>,
     pub late_share_surviving: Option<f64>,
+    pub late_share_read: Option<f64>,
+    pub late_share_rejection: Option<f64>,
     pub late_seconds: Vec<f64>,
     pub remaining_late_share: Option<f64>,
     pub fault_period_late_share: Option<f64>,
     pub capacity_passed: Option<bool>,
+    pub capacity_criteria: Vec<CapacityCriterion>,
     pub capacity_multiple: Option<f64>,
     pub attempts: Vec<CapacityAttempt>,
     pub writes_per_s: f64,
@@ -145,6 +149,7 @@ pub struct Summary {
     pub server_cores: Option<f64>,
     pub node_cores: Option<f64>,
     pub class_cores: BTreeMap<ProcessClass, f64>,
+    pub cpu_us_per_write: BTreeMap<ProcessClass, f64>,
     pub max_rss_bytes: Option<u64>,
     pub steady_rss_bytes: Option<u64>,
     pub checkpoint_rss_bytes: Option<u64>,
@@ -183,6 +188,23 @@ pub(crate) fn compute_rate(count: u64, interval_us: &Range<u64>) -> f64 {
 
 fn compute_write_rate(writes: &WriteMetrics, interval_us: &Range<u64>) -> f64 {
     compute_rate(writes.committed_count + writes.rejected_count, interval_us)
+}
+
+/// Returns each class's CPU time in `interval_us`, per answered write. That of the followers is one follower's.
+fn compute_cpu_us_per_write(
+    measurer: &Measurer<'_>,
+    observations: &Observations,
+    interval_us: &Range<u64>,
+) -> BTreeMap<ProcessClass, f64> {
+    let writes = measurer.list_writes(interval_us).filter(|write| write.outcome.get_seq().is_some());
+    let writes_per_s = compute_rate(writes.count() as u64, interval_us);
+    let follower_count = observations.node_process_ids.len().saturating_sub(1).max(1);
+    let convert_cores = |(class, cores): (_, f64)| {
+        let process_count = if class == ProcessClass::Follower { follower_count as f64 } else { 1.0 };
+        (class, (cores * 1e7 / process_count / writes_per_s).round() / 10.0)
+    };
+    let class_cores = observations.threads.sum_class_cores(interval_us);
+    class_cores.into_iter().filter(|_| writes_per_s > 0.0).map(convert_cores).collect()
 }
 
 /// Returns the steps of a search, and the interval of the confirmed one.
@@ -245,9 +267,17 @@ impl Summary {
         } else {
             observations.crashes_us.clone()
         };
-        let costs = compute_fault_costs(&deliveries, &interval_us, &crashes_us);
+        let costs = compute_fault_costs(&deliveries.slots, &interval_us, &crashes_us);
         let before_faults_us = interval_us.start..*crashes_us.first().unwrap_or(&interval_us.end);
         let is_capacity = workload.shape == LoadShape::Capacity;
+        let rejection_slots = measurer.measure_rejections(&interval_us);
+        let criteria = [
+            ("delivery", &deliveries.slots),
+            ("accept", &deliveries.accept_slots),
+            ("read", &results.read_slots),
+            ("rejection", &rejection_slots),
+        ]
+        .map(|(kind, slots)| CapacityCriterion::new(kind, slots, &interval_us, &crashes_us));
         let (max_stall_us, crash_stalls_us) = measurer.measure_stalls_us(&interval_us, &crashes_us);
         let mut sorted_stalls_us = crash_stalls_us.clone();
         sorted_stalls_us.sort_unstable();
@@ -277,9 +307,10 @@ impl Summary {
             late_seconds: costs.late_seconds,
             remaining_late_share: costs.remaining_late_share.filter(|_| !crashes_us.is_empty()),
             capacity_passed: is_capacity.then(|| {
-                findings.violations.count_all() == 0
-                    && meets_capacity_rule(&deliveries, &interval_us, &crashes_us)
+                findings.violations.count_all() == 0 && criteria.iter().all(|criterion| criterion.is_met)
             }),
+            capacity_criteria: criteria.into_iter().filter(|_| is_capacity).collect(),
+            cpu_us_per_write: compute_cpu_us_per_write(&measurer, observations, &before_faults_us),
             node_cores: observations.threads.sum_node_cores(&before_faults_us),
             watches: WatchSummary::new(&results.history, &findings.event_log, &interval_us, &crashes_us),
             class_cores: observations.threads.sum_class_cores(&interval_us),
@@ -296,6 +327,9 @@ impl Summary {
             late_share: deliveries.all.compute_share(),
             late_share_zone: deliveries.zone.compute_share(),
             late_share_driver: deliveries.driver.compute_share(),
+            late_share_tracking: deliveries.tracking.compute_share(),
+            late_share_read: sum_slots(&results.read_slots).compute_share(),
+            late_share_rejection: sum_slots(&rejection_slots).compute_share(),
             late_share_accept: deliveries.accept.compute_share(),
             late_share_surviving: deliveries.surviving.compute_share(),
             writes_per_s: compute_write_rate(&writes, &interval_us),

@@ -3,21 +3,16 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::app::{Extension, SourceEdit, TABLE_ACCESS_EDITS, edit_sources};
+use crate::app::{SourceEdit, TABLE_ACCESS_EDITS, edit_sources};
 use crate::dataset::DatasetSpec;
 use crate::error::require_option;
+use crate::mix::{Mix, TRACKING_EXTENSION};
 use crate::overload::OVERLOAD_FACTORS;
 use crate::pool::PoolOptions;
 use crate::worker::LoadPlan;
-use crate::worker::traffic::{CREATE_SHARE, LoadStep};
+use crate::worker::traffic::LoadStep;
 use crate::{BenchError, BroadcastSpec, Overload, interference, live_queries};
 
-const FULL_ROW_COUNT: f64 = 60e6;
-const FULL_TASK_COUNT: f64 = 400e3;
-const FULL_CONNECTION_COUNT: f64 = 200e3;
-const FULL_CALLS_PER_S: f64 = 25e3;
-const DASHBOARD_SHARE: f64 = 0.015;
-const WRITE_SHARE: f64 = 0.2;
 /// A process may hold 20,000 descriptors, and needs some for files and peers.
 pub(crate) const MAX_SOCKETS_PER_PROCESS: u32 = 18_000;
 /// The workers grow with the square root of the rate in this unit: five at the peak, and 16 at ten times
@@ -83,9 +78,11 @@ pub struct Workload {
     pub row_count: u32,
     /// The live jobs, each with a timeout task.
     pub task_count: u32,
-    /// The drivers and dashboards.
+    /// The drivers, dashboards and customers.
     pub connection_count: u32,
-    /// The calls a second, a fifth of them writes. A search starts at those writes.
+    /// The proportions of the clients and of the calls.
+    pub mix: Mix,
+    /// The calls a second. A search starts at the writes among them.
     pub calls_per_s: f64,
     /// Multiplies `calls_per_s`. Jobs live that much shorter, so that as many are live.
     pub multiple: f64,
@@ -114,13 +111,19 @@ pub struct Workload {
 impl Workload {
     /// Returns the steady workload with all rows, clients and rates multiplied by `scale`.
     pub fn at_scale(scale: f64, duration: Duration) -> Self {
+        Self::with_mix(Mix::Dispatch, scale, duration)
+    }
+
+    pub(crate) fn with_mix(mix: Mix, scale: f64, duration: Duration) -> Self {
+        let full = mix.get_parameters();
         let scale_count = |full_count: f64| (full_count * scale).round() as u32;
         Self {
             seed: 1,
-            row_count: scale_count(FULL_ROW_COUNT),
-            task_count: scale_count(FULL_TASK_COUNT),
-            connection_count: scale_count(FULL_CONNECTION_COUNT),
-            calls_per_s: FULL_CALLS_PER_S * scale,
+            row_count: scale_count(full.row_count),
+            task_count: scale_count(full.task_count),
+            connection_count: scale_count(full.connection_count),
+            mix,
+            calls_per_s: full.calls_per_s * scale,
             multiple: 1.0,
             fault_times_file: None,
             duration,
@@ -138,28 +141,38 @@ impl Workload {
     /// Returns the name and the text of each file of its application, after `later_edits`.
     pub(crate) fn build_sources(&self, later_edits: &[SourceEdit]) -> Vec<(&'static str, String)> {
         let access_edits = if self.has_table_access { TABLE_ACCESS_EDITS } else { &[] };
-        let Extension { file: (name, text), edits } = match self.shape {
-            LoadShape::Interference => interference::EXTENSION,
-            LoadShape::LiveQueries { .. } => live_queries::EXTENSION,
-            _ => return edit_sources(&[access_edits, later_edits].concat()),
-        };
-        let mut sources = edit_sources(&[access_edits, edits, later_edits].concat());
-        sources.push((name, text.to_owned()));
+        let mut sources = edit_sources(&[access_edits, later_edits].concat());
+        match self.shape {
+            LoadShape::Interference => interference::EXTENSION.extend_sources(&mut sources),
+            LoadShape::LiveQueries { .. } => live_queries::EXTENSION.extend_sources(&mut sources),
+            _ => {}
+        }
+        if self.mix == Mix::National {
+            TRACKING_EXTENSION.extend_sources(&mut sources);
+        }
         sources
     }
 
     fn count_dashboards(&self) -> u32 {
-        (f64::from(self.connection_count) * DASHBOARD_SHARE).ceil() as u32
+        (f64::from(self.connection_count) * self.mix.get_parameters().dashboard_share).ceil() as u32
     }
 
-    /// Returns the peak's writes a second.
+    fn count_customers(&self) -> u32 {
+        (f64::from(self.connection_count) * self.mix.get_parameters().customer_share).round() as u32
+    }
+
+    fn count_drivers(&self) -> u32 {
+        self.connection_count - self.count_dashboards() - self.count_customers()
+    }
+
+    /// Returns the peak's writes a second, without the positions of `national`.
     pub(crate) fn get_write_rate(&self) -> f64 {
-        self.calls_per_s * self.multiple * WRITE_SHARE
+        self.calls_per_s * self.multiple * self.mix.get_parameters().write_share
     }
 
     /// Returns the jobs that the peak creates each second.
     pub(crate) fn get_creation_rate(&self) -> f64 {
-        self.get_write_rate() * CREATE_SHARE
+        self.get_write_rate() * self.mix.get_parameters().create_share
     }
 
     /// Returns the number of workers. Each needs a dashboard, through which it creates jobs.
@@ -224,11 +237,12 @@ impl Workload {
                 "{task_count} tasks at {calls_per_s} calls/s make jobs live {lifetime_ms} ms, expected 1 ms to 8 h"
             ),
         )?;
-        let dashboard_count = self.count_dashboards();
         let mut spec = DatasetSpec {
             seed: self.seed,
-            driver_count: connection_count - dashboard_count,
-            dashboard_count,
+            mix: self.mix,
+            driver_count: self.count_drivers(),
+            dashboard_count: self.count_dashboards(),
+            customer_count: self.count_customers(),
             finished_job_count: 0,
             live_job_count: task_count,
             lifetime_ms: lifetime_ms as u32,
@@ -256,15 +270,19 @@ impl Workload {
     }
 
     /// Returns the rates of the load, or of a search's first step.
-    fn build_step(&self) -> LoadStep {
+    pub(crate) fn build_step(&self) -> LoadStep {
         let (calls_per_s, writes_per_s) = (self.calls_per_s * self.multiple, self.get_write_rate());
-        let peak = LoadStep::new(writes_per_s, calls_per_s - writes_per_s);
-        let driver_count = self.connection_count - self.count_dashboards();
+        let positions_per_s = calls_per_s * self.mix.get_parameters().position_share;
+        let peak = LoadStep {
+            extra_moves_per_s: positions_per_s,
+            retries_extra_calls: self.mix != Mix::National,
+            ..LoadStep::new(writes_per_s, calls_per_s - writes_per_s - positions_per_s)
+        };
         match self.shape {
             LoadShape::WriteSearch => LoadStep::new(writes_per_s, 0.0),
             LoadShape::Writes(writes_per_s) => LoadStep::new(writes_per_s.into(), 0.0),
             LoadShape::Gps => peak.add_extra_calls(calls_per_s * GPS_FACTOR),
-            LoadShape::Locations => LoadStep { extra_moves_per_s: driver_count.into(), ..peak },
+            LoadShape::Locations => LoadStep { extra_moves_per_s: self.count_drivers().into(), ..peak },
             // Retries would let one failed step of the search spoil the next.
             LoadShape::Overload(_) => LoadStep { retries_extra_calls: false, ..peak },
             _ => peak,
@@ -316,6 +334,23 @@ mod tests {
         assert_eq!((spec.live_job_count, spec.lifetime_ms), (400_000, 400_000));
         assert_eq!(spec.finished_job_count, 60_000_000 - 400_000 - 197_000 - 12_000);
         assert_eq!(workload.count_workers(), 12);
+    }
+
+    #[test]
+    fn national_at_scale_1_has_a_million_clients_and_its_multiple_changes_only_the_calls() {
+        let worker_program = Some(PathBuf::from("curlew-bench"));
+        let workload =
+            Workload { worker_program, multiple: 2.0, ..crate::Profile::National.build_workload(1.0) };
+        let spec = workload.build_dataset_spec(0).unwrap();
+        assert_eq!(
+            (spec.driver_count, spec.customer_count, spec.dashboard_count),
+            (500_000, 490_000, 10_000)
+        );
+        assert_eq!(spec.live_job_count, 3_600_000);
+        assert_eq!(spec.finished_job_count, 80_000_000 - 3_600_000 - 500_000 - 40_000);
+        let step = workload.build_step();
+        let rates = [step.extra_moves_per_s, step.writes_per_s, step.sum_read_rates()];
+        assert_eq!(rates.map(f64::round), [250_000.0, 40_000.0, 310_000.0]);
     }
 
     #[test]

@@ -159,6 +159,22 @@ fn capacity_multiplies_the_calls_and_charges_the_leaders_death() {
 }
 
 #[test]
+fn national_delivers_positions_to_customers_through_the_leaders_death() {
+    let summary = run_benchmark(
+        "national --scale 0.001 --rows 5000 --multiple 4 --duration-s 4 --nodes 3 --gateways 1",
+    );
+    assert_eq!((&summary["crash_count"], &summary["unchecked_count"]), (&1.into(), &0.into()), "{summary}");
+    for name in ["late_share_tracking", "late_share_read", "late_share_rejection"] {
+        assert!(summary[name].is_number(), "{name} is missing from {summary}");
+    }
+    let criteria = summary["capacity_criteria"].as_array().unwrap();
+    let kinds = Vec::from_iter(criteria.iter().map(|criterion| criterion["kind"].as_str().unwrap()));
+    assert_eq!(kinds, ["delivery", "accept", "read", "rejection"]);
+    assert_eq!(summary["capacity_passed"], criteria.iter().all(|criterion| criterion["is_met"] == true));
+    assert_eq!(summary["cpu_us_per_write"]["leader"].is_number(), cfg!(target_os = "linux"), "{summary}");
+}
+
+#[test]
 fn a_paused_leader_is_a_fault_with_late_seconds() {
     let summary = run_benchmark(&format!(
         "peak {SMALL_SIZE} --calls-per-s 500 --duration-s 4 --nodes 3 --kills 1 --pause-s 1"

@@ -9,6 +9,7 @@ use crate::app::{
 };
 use crate::dataset::{Dataset, DriverState, JobState};
 use crate::history::{Change, Digest, ReadTarget, Rejection, Write};
+use crate::mix::Mix;
 
 /// What one change returns and emits.
 pub struct Effects {
@@ -215,7 +216,10 @@ impl<'a> Model<'a> {
         };
         Effects {
             row: Digest::from_driver(&row),
-            rooms: [Some(Room::Zone(row.zone)), None],
+            rooms: [
+                Some(Room::Zone(row.zone)),
+                (self.dataset.spec.mix == Mix::National).then_some(Room::Tracking(id)),
+            ],
             event_hash: compute_hash(&("moved", event)),
         }
     }

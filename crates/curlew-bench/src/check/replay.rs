@@ -120,7 +120,7 @@ pub fn replay_records(
 fn find_unseen_rooms(history: &History) -> HashSet<Room> {
     let mut is_seen = HashMap::new();
     for listener in &history.listeners {
-        for room in listener.rooms.iter().filter(|room| !matches!(room, Room::Driver(_))) {
+        for room in listener.rooms.iter().filter(|room| matches!(room, Room::Zone(_) | Room::Archive)) {
             *is_seen.entry(*room).or_insert(false) |=
                 listener.gaps.iter().all(|gap| !gap.rooms.contains(room));
         }

@@ -11,6 +11,7 @@ use super::check_history;
 use crate::app::{DriverId, DriverRow, JobEvent, JobId, JobPhase, JobRow, MovedEvent, Room, compute_hash};
 use crate::dataset::{Dataset, DatasetSpec, DriverState, JobState};
 use crate::history::*;
+use crate::mix::Mix;
 
 const START_MS: u64 = 1_800_000_000_000;
 const ANN: DriverId = DriverId(0);
@@ -50,6 +51,8 @@ impl Scenario {
     fn new() -> Self {
         let dataset = Dataset::new(DatasetSpec {
             seed: 1,
+            mix: Mix::Dispatch,
+            customer_count: 0,
             driver_count: 2,
             dashboard_count: 1,
             finished_job_count: 2,

@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use curlew_dispatch::{ZoneArea, generate_driver_name};
+use curlew_types::ADMIN_ROLE;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::app::{DriverId, DriverRow, JobId, JobPhase, JobRow, Location, Order, ZoneId, ZoneRow};
+use crate::app::{DriverId, DriverRow, JobId, JobPhase, JobRow, Location, Order, Room, ZoneId, ZoneRow};
+use crate::mix::Mix;
 
 const MAX_ZONES_PER_CITY: u32 = 40;
 const MIN_ZONES_PER_DASHBOARD: u32 = 4;
@@ -24,10 +26,14 @@ const TIMEOUT_MARGIN_MS: u32 = 5_000;
 pub struct DatasetSpec {
     /// The seed of all randomness.
     pub seed: u64,
+    /// The proportions of the calls.
+    pub mix: Mix,
     /// The drivers, each with one connection.
     pub driver_count: u32,
     /// The dashboards. There are four zones for each.
     pub dashboard_count: u32,
+    /// The customers, each of whom tracks one driver.
+    pub customer_count: u32,
     /// The seeded jobs that are completed or expired. They have the lowest ids, from 1.
     pub finished_job_count: u32,
     /// The seeded jobs that have a timeout task.
@@ -40,6 +46,13 @@ pub struct DatasetSpec {
     pub live_origin_ms: u64,
     /// Whether every seeded live job times out at `live_origin_ms` instead.
     pub has_timer_burst: bool,
+}
+
+/// A client's identity, and the rooms that it joins.
+pub(crate) struct ClientSpec {
+    pub subject: String,
+    pub role: &'static str,
+    pub rooms: Vec<Room>,
 }
 
 /// The fields of a job that calls decide.
@@ -183,6 +196,35 @@ impl Dataset {
         let mut rng = self.create_rng(Stream::Dashboard, dashboard.into());
         let zone_count = rng.random_range(MIN_ZONES_PER_DASHBOARD..=self.zones_per_city);
         (first..first + zone_count).map(|zone| city_start + zone % self.zones_per_city).collect()
+    }
+
+    /// Returns the driver whom `customer` tracks. The reverse order keeps their gateways independent.
+    pub(crate) fn get_tracked_driver(&self, customer: u32) -> DriverId {
+        DriverId(self.spec.driver_count - 1 - customer % self.spec.driver_count)
+    }
+
+    /// Returns the number of clients: the drivers, the dashboards, the archive's listener and the customers.
+    pub(crate) fn count_clients(&self) -> u32 {
+        self.spec.driver_count + self.spec.dashboard_count + 1 + self.spec.customer_count
+    }
+
+    pub(crate) fn describe_client(&self, client: u32) -> ClientSpec {
+        let (subject, role, rooms) = match client.checked_sub(self.spec.driver_count) {
+            None => (DriverId(client).to_string(), "driver", vec![Room::Driver(DriverId(client))]),
+            Some(index) if index < self.spec.dashboard_count => {
+                let rooms = self.list_dashboard_zones(index).into_iter().map(Room::Zone);
+                (format!("dispatcher{index}"), "dispatcher", rooms.collect())
+            }
+            Some(index) => match index.checked_sub(self.spec.dashboard_count + 1) {
+                None => ("archiver".to_owned(), ADMIN_ROLE, vec![Room::Archive]),
+                Some(index) => (
+                    format!("customer{index}"),
+                    "customer",
+                    vec![Room::Tracking(self.get_tracked_driver(index))],
+                ),
+            },
+        };
+        ClientSpec { subject, role, rooms }
     }
 
     fn get_area(&self, id: ZoneId) -> ZoneArea {
@@ -331,6 +373,8 @@ mod tests {
     fn create_dataset(dashboard_count: u32) -> Dataset {
         Dataset::new(DatasetSpec {
             seed: 1,
+            mix: Mix::Dispatch,
+            customer_count: 0,
             driver_count: 1_000,
             dashboard_count,
             finished_job_count: 50_000,

@@ -13,10 +13,8 @@ use crate::latency::Latencies;
 use crate::measure::Measurer;
 use crate::{BenchError, Clock};
 
-pub(crate) const EXTENSION: Extension = Extension {
-    file: ("interference.ts", include_str!("interference.ts")),
-    edits: &[("app.ts", "export {", "export * from \"./interference\";\nexport {")],
-};
+pub(crate) const EXTENSION: Extension =
+    Extension { file_name: "interference.ts", text: include_str!("interference.ts") };
 
 const ROLE: &str = "dispatcher";
 const SUBJECT_COUNT: u64 = 1_000;

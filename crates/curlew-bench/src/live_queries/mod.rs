@@ -18,10 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::app::Extension;
 use crate::history::Digest;
 
-pub(crate) const EXTENSION: Extension = Extension {
-    file: ("zone-board.ts", include_str!("zone-board.ts")),
-    edits: &[("app.ts", "export {", "export * from \"./zone-board\";\nexport {")],
-};
+pub(crate) const EXTENSION: Extension =
+    Extension { file_name: "zone-board.ts", text: include_str!("zone-board.ts") };
 
 /// The default `limit` of `getZoneBoard`.
 pub(crate) const DEFAULT_BOARD_ROW_COUNT: u32 = 50;

@@ -103,7 +103,7 @@ impl WatchSummary {
             listeners.fold(create_metrics, measure_listener).reduce(create_metrics, WatchMetrics::merge);
         metrics.not_live_us.sort_unstable_by_key(|not_live_us| not_live_us.start);
         let changes = &metrics.changes;
-        let costs = compute_fault_costs(changes, interval_us, faults_us);
+        let costs = compute_fault_costs(&changes.slots, interval_us, faults_us);
         let recoveries_us = faults_us.iter().map(|&fault_us| metrics.compute_recovery_us(fault_us));
         let watchers = history.listeners.iter().filter(|listener| listener.watch_records.is_some());
         Some(Self {

@@ -10,6 +10,7 @@ use crate::app::{
 };
 use crate::dataset::Dataset;
 use crate::history::{Change, Digest, ObservedEvent, Outcome, ReadTarget, Rejection};
+use crate::mix::Mix;
 
 #[derive(Serialize)]
 #[serde(untagged, rename_all_fields = "camelCase")]
@@ -34,7 +35,8 @@ pub fn encode_write(
         }
         Change::Complete(job_id, _) => ("completeJob", encode_arguments(&Arguments::Job { job_id })),
         Change::Move(driver, sampled_at_ms) => {
-            ("updateLocation", encode_arguments(&dataset.build_location(driver, sampled_at_ms)))
+            let name = if dataset.spec.mix == Mix::National { "reportPosition" } else { "updateLocation" };
+            (name, encode_arguments(&dataset.build_location(driver, sampled_at_ms)))
         }
         Change::Expire(..) | Change::DeleteThrough(_) => unreachable!("{change:?} is made by a task"),
     }

@@ -22,16 +22,16 @@ use super::calls::{
 use super::link::Link;
 use super::traffic::{Action, ScheduledAction};
 use super::{Counters, MAX_OPENING_COUNT, Partition, WorkerResults};
-use crate::app::Room;
 use crate::clock::Clock;
 use crate::cluster::ClusterAccess;
-use crate::dataset::Dataset;
+use crate::dataset::{ClientSpec, Dataset};
 use crate::goodput::EndedCall;
 use crate::history::{
     Change, ClientId, Delivery, EventCache, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome,
     Read, ReadTarget, Write,
 };
 use crate::live_queries::watcher::Watcher;
+use crate::measure::{LATE_THRESHOLD_US, SLOT_US};
 use crate::search::MAX_WRITE_P99_US;
 use crate::valkey::link::{ConnectionPool, ValkeyLink};
 
@@ -195,9 +195,7 @@ impl Clients {
     pub fn add_client(
         &mut self,
         client: ClientId,
-        subject: String,
-        role: &str,
-        rooms: Vec<Room>,
+        ClientSpec { subject, role, rooms }: ClientSpec,
         retries_overloaded: bool,
     ) -> Result<(), CallError> {
         let index = self.connections.len();
@@ -539,6 +537,11 @@ impl Clients {
             CallKind::Read { target, known_seq } => {
                 let listener = &connection.listener;
                 let is_measured = self.measured_us.contains(&scheduled_us) && is_healthy;
+                if is_measured {
+                    let slot = (scheduled_us - self.measured_us.start) / SLOT_US;
+                    let is_late = reply.result.is_err() || received_us > scheduled_us + LATE_THRESHOLD_US;
+                    self.results.read_slots.entry(slot).or_default().add(is_late);
+                }
                 match (decode_read(target, reply), reply.seq()) {
                     (Ok(Some(result)), Some(seq)) => {
                         self.results.history.reads.push(Read {

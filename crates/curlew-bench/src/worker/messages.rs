@@ -11,6 +11,7 @@ use crate::app::JobId;
 use crate::goodput::Goodput;
 use crate::history::{EventCache, History};
 use crate::latency::Latencies;
+use crate::measure::{LateSlots, merge_slots};
 
 /// The distinct messages of failed calls that are counted.
 const MAX_FAILURE_MESSAGES: usize = 16;
@@ -116,6 +117,8 @@ pub(crate) struct WorkerResults {
     pub history: History,
     pub read_latencies: Latencies,
     pub failed_read_count: u64,
+    /// The measured reads of healthy clients.
+    pub read_slots: LateSlots,
     /// The failed calls by their error's message.
     pub failure_counts: BTreeMap<String, u64>,
     /// For each socket that was read, how long the worker's turn had lasted by its end.
@@ -139,6 +142,7 @@ impl WorkerResults {
         self.read_latencies.merge(&other.read_latencies);
         self.failed_read_count += other.failed_read_count;
         other.failure_counts.iter().for_each(|(message, count)| self.count_failures(message, *count));
+        merge_slots(&mut self.read_slots, other.read_slots);
         self.read_lags.merge(&other.read_lags);
         self.goodput.merge(other.goodput);
         self.worker_cores.extend(other.worker_cores);

@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_types::{ADMIN_ROLE, Seq};
+use curlew_types::Seq;
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -29,7 +29,6 @@ use self::tables::Tables;
 use self::ticks::{CpuMeter, MIN_TICKED_CALLS_PER_S, Ticker};
 use self::traffic::{Action, LoadStep, ScheduledAction, Traffic};
 use crate::BenchError;
-use crate::app::{DriverId, Room};
 use crate::clock::{Clock, SendTimer};
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
 use crate::dataset::{Dataset, DatasetSpec};
@@ -239,21 +238,12 @@ impl Worker {
         Ok(())
     }
 
-    /// Connects the drivers, the dashboards, and one admin who listens for deletions.
     async fn connect_clients(&mut self, retries_overloaded: bool) -> Result<(), BenchError> {
-        let DatasetSpec { driver_count, dashboard_count, .. } = self.dataset.spec;
         let start_us = self.clock.read_us();
-        for client in self.partition.list_members(0..driver_count + dashboard_count + 1) {
+        for client in self.partition.list_members(0..self.dataset.count_clients()) {
             self.wait_for_turn(start_us, self.partition.get_offset(client)).await?;
-            let (subject, role, rooms) = match client.checked_sub(driver_count) {
-                None => (DriverId(client).to_string(), "driver", vec![Room::Driver(DriverId(client))]),
-                Some(dashboard) if dashboard < dashboard_count => {
-                    let rooms = self.dataset.list_dashboard_zones(dashboard).into_iter().map(Room::Zone);
-                    (format!("dispatcher{dashboard}"), "dispatcher", rooms.collect())
-                }
-                Some(_) => ("archiver".to_owned(), ADMIN_ROLE, vec![Room::Archive]),
-            };
-            let result = self.clients.add_client(client, subject, role, rooms, retries_overloaded);
+            let result =
+                self.clients.add_client(client, self.dataset.describe_client(client), retries_overloaded);
             result.map_err(|error| BenchError::Call { name: "join", error })?;
             self.wait_for_joins(MAX_OPENING_COUNT).await?;
         }
@@ -478,7 +468,7 @@ impl Worker {
             if traffic.get_next_time_us().is_none_or(|time_us| time_us > now_us) {
                 break;
             }
-            traffic.generate_actions(&|driver| self.clients.locate_client(driver.0), &mut self.action_buffer);
+            traffic.generate_actions(&|client| self.clients.locate_client(client), &mut self.action_buffer);
             let Some(last) = self.action_buffer.last() else { continue };
             self.clients.prefetch_connection(self.partition.get_offset(last.client));
             if let Action::Vanish { until_us } = last.action {

@@ -18,14 +18,6 @@ use crate::app::{DriverId, JobId, JobPhase, ZoneId};
 use crate::dataset::{Dataset, PhasePlan, Stream, TIMEOUT_SHARE};
 use crate::history::{Change, ClientId, NodeIndex, ReadTarget};
 
-/// The share of the writes that are `createJob`.
-pub const CREATE_SHARE: f64 = 0.20;
-/// Each job is raced once, by two drivers on average. Races against the timeout are scheduled by
-/// the job's deadline instead.
-const RACE_SHARE: f64 = CREATE_SHARE * (1.0 - TIMEOUT_SHARE);
-const COMPLETE_SHARE: f64 = 0.18;
-const MOVE_SHARE: f64 = 0.22;
-const MAX_RACER_COUNT: usize = 8;
 /// When racers call relative to the timeout, such that either side can win.
 const TIMEOUT_RACE_OFFSETS_US: Range<i64> = -4_000..2_000;
 const BURST_PERIOD_US: u64 = 60_000_000;
@@ -136,6 +128,7 @@ enum Arrival {
     GetDriver,
     ListOpenJobs,
     Vanish,
+    CustomerVanish,
 }
 
 /// A live job that waits for its next call. The earliest planned one is taken first.
@@ -158,8 +151,8 @@ struct City {
     recent_jobs: Vec<JobId>,
 }
 
-/// Returns the node that a driver uses, or `None` while the phone is away.
-pub type LocateDriver<'a> = &'a dyn Fn(DriverId) -> Option<NodeIndex>;
+/// Returns the node that a client uses, or `None` while the phone is away.
+pub type LocateClient<'a> = &'a dyn Fn(ClientId) -> Option<NodeIndex>;
 
 pub struct Traffic {
     dataset: Arc<Dataset>,
@@ -172,6 +165,7 @@ pub struct Traffic {
     location_queue: VecDeque<DriverId>,
     drivers: Vec<DriverId>,
     dashboards: Vec<ClientId>,
+    customers: Vec<ClientId>,
     cities: Vec<City>,
     timeout_races: JobPool,
     next_job_id: JobId,
@@ -193,6 +187,9 @@ impl Traffic {
             drivers: partition.list_members(0..spec.driver_count).map(DriverId).collect(),
             dashboards: partition
                 .list_members(spec.driver_count..spec.driver_count + spec.dashboard_count)
+                .collect(),
+            customers: partition
+                .list_members(dataset.count_clients() - spec.customer_count..dataset.count_clients())
                 .collect(),
             cities: dataset.get_city_weights().iter().map(|_| City::default()).collect(),
             timeout_races: JobPool::new(),
@@ -274,7 +271,7 @@ impl Traffic {
     }
 
     /// Appends the actions that are scheduled for `get_next_time_us`, and advances that time.
-    pub fn generate_actions(&mut self, locate_driver: LocateDriver<'_>, output: &mut Vec<ScheduledAction>) {
+    pub fn generate_actions(&mut self, locate_client: LocateClient<'_>, output: &mut Vec<ScheduledAction>) {
         let (Some(scheduled_us), Some(step)) = (self.get_next_time_us(), self.step) else { return };
         let first_index = output.len();
         let mut emit =
@@ -282,7 +279,7 @@ impl Traffic {
         if let Some(&Reverse(job)) = self.timeout_races.peek().filter(|job| job.0.planned_us == scheduled_us)
         {
             self.timeout_races.pop();
-            return self.start_race(job, locate_driver, &mut emit);
+            return self.start_race(job, locate_client, &mut emit);
         }
 
         let arrivals = self.list_arrival_rates(&step);
@@ -301,7 +298,7 @@ impl Traffic {
         };
         let arrival =
             if is_burst_arrival && matches!(arrival, Arrival::ExtraMove) { Arrival::Move } else { arrival };
-        self.handle_arrival(arrival, city, scheduled_us, locate_driver, &mut emit);
+        self.handle_arrival(arrival, city, scheduled_us, locate_client, &mut emit);
         output[first_index..]
             .iter_mut()
             .for_each(|scheduled| scheduled.can_retry = !is_extra || step.retries_extra_calls);
@@ -314,20 +311,23 @@ impl Traffic {
     }
 
     /// Returns this worker's arrivals per second, outside a burst.
-    fn list_arrival_rates(&self, step: &LoadStep) -> [(Arrival, f64); 10] {
+    fn list_arrival_rates(&self, step: &LoadStep) -> [(Arrival, f64); 11] {
+        let mix = self.dataset.spec.mix.get_parameters();
         let worker_count = f64::from(self.partition.count);
         let (writes, reads) = (step.writes_per_s / worker_count, step.sum_read_rates() / worker_count);
         [
-            (Arrival::Create, writes * CREATE_SHARE),
-            (Arrival::Race, writes * RACE_SHARE),
-            (Arrival::Complete, writes * COMPLETE_SHARE),
-            (Arrival::Move, writes * MOVE_SHARE),
+            (Arrival::Create, writes * mix.create_share),
+            // Each job is raced once. A race against the timeout is scheduled by the job's deadline instead.
+            (Arrival::Race, writes * (mix.create_share * (1.0 - TIMEOUT_SHARE))),
+            (Arrival::Complete, writes * mix.complete_share),
+            (Arrival::Move, writes * mix.move_share),
             (Arrival::ExtraMove, step.extra_moves_per_s / worker_count),
             (Arrival::GetAnyJob, reads * 0.20),
             (Arrival::GetRecentJob, reads * 0.40),
             (Arrival::GetDriver, reads * 0.25),
             (Arrival::ListOpenJobs, reads * 0.15),
             (Arrival::Vanish, self.drivers.len() as f64 * VANISH_SHARE_PER_S),
+            (Arrival::CustomerVanish, self.customers.len() as f64 * VANISH_SHARE_PER_S),
         ]
     }
 
@@ -346,10 +346,10 @@ impl Traffic {
         arrival: Arrival,
         city: usize,
         now_us: u64,
-        locate_driver: LocateDriver<'_>,
+        locate_client: LocateClient<'_>,
         emit: &mut impl FnMut(ClientId, Action),
     ) {
-        let is_present = |driver| locate_driver(driver).is_some();
+        let is_present = |driver: DriverId| locate_client(driver.0).is_some();
         let driver = match arrival {
             Arrival::ExtraMove => self.rotate_location_queue().filter(|driver| is_present(*driver)),
             _ => self.choose_driver(city, is_present),
@@ -367,17 +367,17 @@ impl Traffic {
             }
             // An arrival that finds its pool empty becomes the call that fills the pool.
             Arrival::Race => match pop_live_job(&mut self.cities[city].open_jobs, now_us) {
-                Some(job) => self.start_race(job, locate_driver, emit),
-                None => self.handle_arrival(Arrival::Create, city, now_us, locate_driver, emit),
+                Some(job) => self.start_race(job, locate_client, emit),
+                None => self.handle_arrival(Arrival::Create, city, now_us, locate_client, emit),
             },
-            Arrival::Complete => match self.pop_completable_job(city, now_us, locate_driver) {
+            Arrival::Complete => match self.pop_completable_job(city, now_us, locate_client) {
                 Some((WaitingJob { id, zone, .. }, holder)) => {
                     emit(
                         holder.0,
                         Action::Write { change: Change::Complete(id, holder), zone, timeout_ms: 0 },
                     );
                 }
-                None => self.handle_arrival(Arrival::Race, city, now_us, locate_driver, emit),
+                None => self.handle_arrival(Arrival::Race, city, now_us, locate_client, emit),
             },
             Arrival::Move | Arrival::ExtraMove => {
                 let sampled_at_ms = &mut self.last_samples_ms[self.partition.get_offset(driver.0)];
@@ -393,13 +393,19 @@ impl Traffic {
             }
             Arrival::GetDriver => emit(driver.0, Action::Read(ReadTarget::Driver(driver))),
             Arrival::ListOpenJobs => emit(driver.0, Action::Read(ReadTarget::OpenJobs(zone))),
-            Arrival::Vanish => {
-                emit(
-                    driver.0,
-                    Action::Vanish { until_us: now_us + self.rng.random_range(AWAY_DURATIONS_US) },
-                );
+            Arrival::Vanish => emit(driver.0, self.plan_absence(now_us)),
+            Arrival::CustomerVanish => {
+                let customer =
+                    *self.customers.choose(&mut self.rng).expect("the rate is 0 without customers");
+                if locate_client(customer).is_some() {
+                    emit(customer, self.plan_absence(now_us));
+                }
             }
         }
+    }
+
+    fn plan_absence(&mut self, now_us: u64) -> Action {
+        Action::Vanish { until_us: now_us + self.rng.random_range(AWAY_DURATIONS_US) }
     }
 
     fn rotate_location_queue(&mut self) -> Option<DriverId> {
@@ -420,12 +426,12 @@ impl Traffic {
         &mut self,
         city: usize,
         now_us: u64,
-        locate_driver: LocateDriver<'_>,
+        locate_client: LocateClient<'_>,
     ) -> Option<(WaitingJob, DriverId)> {
         let pool = &mut self.cities[city].assigned_jobs;
         let mut postponed = Vec::new();
         let found = std::iter::from_fn(|| pop_live_job(pool, now_us)).find_map(|job| {
-            let holder = job.driver.filter(|driver| locate_driver(*driver).is_some());
+            let holder = job.driver.filter(|driver| locate_client(driver.0).is_some());
             if holder.is_none() {
                 postponed
                     .push(Reverse(WaitingJob { planned_us: job.planned_us + AWAY_DURATIONS_US.end, ..job }));
@@ -436,21 +442,22 @@ impl Traffic {
         found
     }
 
-    /// Makes one to eight drivers, two on average, accept `job` at once through different nodes.
+    /// Makes a random number of drivers accept `job` at once through different nodes.
     fn start_race(
         &mut self,
         job: WaitingJob,
-        locate_driver: LocateDriver<'_>,
+        locate_client: LocateClient<'_>,
         emit: &mut impl FnMut(ClientId, Action),
     ) {
-        let racer_count = 1 + (self.rng.random::<u32>().trailing_ones() as usize).min(MAX_RACER_COUNT - 1);
+        let racer_count = self.dataset.spec.mix.sample_racer_count(&mut self.rng);
         let timeout_ms = self.dataset.plan_phase(job.id, JobPhase::Assigned).timeout_ms;
         let city = self.dataset.get_city(job.zone);
         let mut racers: Vec<DriverId> = Vec::with_capacity(racer_count);
         for _ in 0..racer_count {
-            let is_new = |driver| locate_driver(driver).is_some() && !racers.contains(&driver);
-            let has_new_node =
-                |driver| racers.iter().all(|racer| locate_driver(*racer) != locate_driver(driver));
+            let is_new = |driver: DriverId| locate_client(driver.0).is_some() && !racers.contains(&driver);
+            let has_new_node = |driver: DriverId| {
+                racers.iter().all(|racer| locate_client(racer.0) != locate_client(driver.0))
+            };
             let racer = self.choose_driver(city, |driver| is_new(driver) && has_new_node(driver));
             racers.extend(racer.or_else(|| self.choose_driver(city, is_new)));
         }
@@ -469,103 +476,4 @@ fn pop_live_job(pool: &mut JobPool, now_us: u64) -> Option<WaitingJob> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::{HashMap, HashSet};
-
-    use super::*;
-    use crate::dataset::DatasetSpec;
-
-    const START_MS: u64 = 1_800_000_000_000;
-
-    /// Returns 15 s of 25,000 calls a second.
-    fn generate_load(seed: u64) -> Vec<ScheduledAction> {
-        generate_step(seed, LoadStep::new(5_000.0, 20_000.0))
-    }
-
-    /// Returns 15 s of `step`. Every `createJob` and each race's first call commits.
-    fn generate_step(seed: u64, step: LoadStep) -> Vec<ScheduledAction> {
-        let dataset = Dataset::new(DatasetSpec {
-            seed,
-            driver_count: 10_000,
-            dashboard_count: 150,
-            finished_job_count: 100_000,
-            live_job_count: 10_000,
-            lifetime_ms: 10_000,
-            seeded_at_ms: START_MS,
-            live_origin_ms: START_MS,
-            has_timer_burst: false,
-        });
-        let mut traffic = Traffic::new(Arc::new(dataset), Partition { index: 0, count: 1 });
-        traffic.start_load(step.move_to(START_MS * 1_000, 15_000_000), Vec::new());
-        let mut actions = Vec::new();
-        while let Some(time_us) = traffic.get_next_time_us() {
-            let first_index = actions.len();
-            traffic.generate_actions(&|driver| Some((driver.0 % 5) as NodeIndex), &mut actions);
-            if let Some(Action::Write { change, zone, .. }) =
-                actions.get(first_index).map(|first| first.action)
-            {
-                traffic.handle_commit(change, zone, time_us / 1_000);
-            }
-        }
-        actions
-    }
-
-    #[test]
-    fn calls_follow_the_specified_mix() {
-        let mut counts = [0.0; 8];
-        for scheduled in generate_load(1) {
-            counts[match scheduled.action {
-                Action::Write { change: Change::Create(_), .. } => 0,
-                Action::Write { change: Change::Accept(..), .. } => 1,
-                Action::Write { change: Change::Complete(..), .. } => 2,
-                Action::Write { .. } => 3,
-                Action::Read(ReadTarget::Job(_)) => 4,
-                Action::Read(ReadTarget::Driver(_)) => 5,
-                Action::Read(ReadTarget::OpenJobs(_)) => 6,
-                Action::Vanish { .. } => 7,
-            }] += 1.0;
-        }
-        let expected_rates = [1_000.0, 2_000.0, 900.0, 1_100.0, 12_000.0, 5_000.0, 3_000.0, 10.0];
-        for (count, expected_per_s) in counts.into_iter().zip(expected_rates) {
-            let expected: f64 = expected_per_s * 15.0;
-            assert!((count - expected).abs() < 6.0 * expected.sqrt(), "counts are {counts:?}");
-        }
-    }
-
-    #[test]
-    fn no_change_repeats_and_racers_use_different_nodes() {
-        let mut changes = HashSet::new();
-        let mut racers = HashMap::<JobId, Vec<u32>>::new();
-        for scheduled in generate_load(2) {
-            let Action::Write { change, .. } = scheduled.action else { continue };
-            assert!(changes.insert(change), "{change:?} is repeated");
-            if let Change::Accept(job, driver) = change {
-                racers.entry(job).or_default().push(driver.0 % 5);
-            }
-        }
-        assert_eq!(racers.values().map(Vec::len).max(), Some(MAX_RACER_COUNT));
-        assert!(racers.values().all(|nodes| nodes.len() < 2 || nodes[0] != nodes[1]));
-    }
-
-    #[test]
-    fn only_extra_calls_lack_retries_and_drivers_send_their_locations_in_turn() {
-        let step = LoadStep { retries_extra_calls: false, ..LoadStep::new(1_000.0, 4_000.0) };
-        let (mut move_counts, mut read_count) = (vec![0; 10_000], 0);
-        for scheduled in generate_step(5, step.add_extra_calls(15_000.0)) {
-            match scheduled.action {
-                _ if scheduled.can_retry => {}
-                Action::Write { change: Change::Move(driver, _), .. } => move_counts[driver.0 as usize] += 1,
-                Action::Read(_) => read_count += 1,
-                action => panic!("{action:?} has no retries"),
-            }
-        }
-        assert!(move_counts.iter().all(|count| (2..=4).contains(count)));
-        assert!((118_000..122_000).contains(&read_count), "{read_count} reads are extra");
-    }
-
-    #[test]
-    fn the_seed_decides_the_calls() {
-        assert_eq!(generate_load(3), generate_load(3));
-        assert_ne!(generate_load(3), generate_load(4));
-    }
-}
+mod tests;
