@@ -1,5 +1,6 @@
 """Changes the data directory of a stopped node."""
 
+import os
 import random
 import shutil
 from pathlib import Path
@@ -33,3 +34,16 @@ def restore_copy(copy_directory: Path, directory: Path, keep_inodes: bool) -> No
             path.unlink()
     shutil.copytree(copy_directory, directory, dirs_exist_ok=True)
     shutil.rmtree(copy_directory)
+
+
+def take_snapshot(directory: Path) -> None:
+    """Saves the contents of the files, and holds their inodes through hard links."""
+    shutil.copytree(directory, directory.with_suffix(".contents"))
+    shutil.copytree(directory, directory.with_suffix(".inodes"), copy_function=os.link)
+
+
+def restore_snapshot(directory: Path) -> None:
+    """Rolls `directory` back without a trace, as the snapshot of a block device does."""
+    shutil.rmtree(directory)
+    directory.with_suffix(".inodes").rename(directory)
+    restore_copy(directory.with_suffix(".contents"), directory, keep_inodes=True)

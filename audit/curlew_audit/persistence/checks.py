@@ -4,6 +4,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 from curlew_audit.history import Finding, JsonObject
 
@@ -43,6 +44,10 @@ def get_start_ms(name: str) -> int:
     return int(name.split("/")[1].split(".")[0])
 
 
+def is_slot_loss(outcome: JsonObject) -> bool:
+    return "adopted by another client" in outcome.get("error", {}).get("message", "")
+
+
 def check_commits(record: KeyRecord, entries: list[JsonObject]) -> Iterator[Finding]:
     committed = {entry["operationId"]: entry for entry in entries}
     for operation_id, count in Counter(entry["operationId"] for entry in entries).items():
@@ -59,16 +64,27 @@ def check_commits(record: KeyRecord, entries: list[JsonObject]) -> Iterator[Find
 
 
 def check_order(record: KeyRecord, entries: list[JsonObject]) -> Iterator[Finding]:
-    """A client whose slot is adopted continues in a new one, so then only its own results are ordered."""
-    outcomes = record.list_reports("outcome")
-    resolved_ids = {each["operationId"] for each in outcomes if "result" in each and not each["isRestored"]}
-    last_numbers: dict[str, int] = defaultdict(int)
+    """A running client whose slot is adopted continues in a new one, and order holds within each of them.
+
+    Without slot locks that is frequent, and a kill may precede its report. Only a client's own results count then.
+    """
+    outcomes = [report for report in record.list_reports("outcome") if not report["isRestored"]]
+    resolved_ids = {each["operationId"] for each in outcomes if "result" in each}
+    # The mutations of one lost slot fail together.
+    slot_indexes: dict[str, int] = {}
+    loss_counts: Counter[str] = Counter()
+    for client, reports in itertools.groupby(sorted(outcomes, key=itemgetter("client")), itemgetter("client")):
+        for is_loss, group in itertools.groupby(reports, is_slot_loss):
+            loss_counts[client] += is_loss
+            slot_indexes |= {each["operationId"]: loss_counts[client] for each in group if is_loss}
+    last_numbers: dict[tuple[str, int], int] = defaultdict(int)
     for entry in entries:
         client, number = entry["operationId"].rsplit("/", 1)
+        slot = client, slot_indexes.get(entry["operationId"], 0)
         if record.has_slot_locks or not record.is_shared or entry["operationId"] in resolved_ids:
-            if int(number) < last_numbers[client]:
-                yield Finding("slot_order", f"{entry} follows mutation {last_numbers[client]}")
-            last_numbers[client] = int(number)
+            if int(number) < last_numbers[slot]:
+                yield Finding("slot_order", f"{entry} follows mutation {last_numbers[slot]}")
+            last_numbers[slot] = int(number)
     for earlier, later in itertools.pairwise(entries):
         newer_ms, older_ms = get_start_ms(earlier["operationId"]), get_start_ms(later["operationId"])
         is_across_restart = any(older_ms < time_ms <= newer_ms for time_ms in record.restart_times_ms)

@@ -163,7 +163,7 @@ def check_history(history: RecoveryHistory) -> list[Finding]:
     """Returns every finding, including those made during the run."""
     observations = list_observations(history)
     unexpected_epochs = {each.epoch for each in observations} - set(history.epochs)
-    return [
+    findings = [
         *history.live_findings,
         *(Finding("durable", f"epoch {epoch} served, and no command reported it") for epoch in unexpected_epochs),
         *check_exports(history, observations),
@@ -172,3 +172,4 @@ def check_history(history: RecoveryHistory) -> list[Finding]:
         *check_calls(history, observations),
         *check_streams(history),
     ]
+    return [finding for finding in findings if finding.promise not in history.unchecked_promises]

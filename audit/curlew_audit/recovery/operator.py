@@ -196,11 +196,16 @@ class RecoveryOperator:
             exports = [await self.readmit_member(name, ready_names, epoch) for name in names]
         self.require_whole_epoch([export for export in exports if export], old_epoch)
 
+    async def export_kept_files(self, names: Sequence[str], epoch_pattern: str) -> list[Export]:
+        """Finds the sets of kept files by their documented names."""
+        directories = map(self.cluster.get_data_directory, names)
+        paths = [path for directory in directories for path in directory.glob(f"node-superseded-{epoch_pattern}-*")]
+        prefixes = {path.with_name(path.name.split(".")[0]) for path in paths}
+        return [await self.export_files(prefix) for prefix in sorted(prefixes)]
+
     async def check_kept_files(self, names: Sequence[str], epoch: str) -> None:
-        """As `readmit_majority`, for nodes that have rejoined. Finds their kept files by the documented name."""
-        paths = [path for name in names for path in self.cluster.get_data_directory(name).iterdir()]
-        prefixes = {path.with_name(path.name.split(".")[0]) for path in paths if f"superseded-{epoch}-" in path.name}
-        self.require_whole_epoch([await self.export_files(prefix) for prefix in sorted(prefixes)], epoch)
+        """As `readmit_majority`, for nodes that have rejoined."""
+        self.require_whole_epoch(await self.export_kept_files(names, epoch), epoch)
 
     def require_whole_epoch(self, exports: list[Export], epoch: str) -> None:
         self.history.require("kept_files", bool(exports), f"no member has kept files of epoch {epoch}")

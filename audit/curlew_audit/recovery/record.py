@@ -44,5 +44,7 @@ class RecoveryHistory(History):
     epochs: list[str] = field(default_factory=list)
     # The Unix time at which each recovered epoch was seen ready. It has assigned the keys of all later entries.
     ready_times_ms: dict[str, float] = field(default_factory=dict)
+    # The promises that the scenario's faults void, or for which it cannot tell the expected result.
+    unchecked_promises: list[str] = field(default_factory=list)
     # Before this time, an earlier release runs, to which the promises about cursors and serial keys do not apply.
     upgrade_s: float = 0

@@ -11,13 +11,17 @@ from math import inf
 from pathlib import Path
 
 from curlew_audit.cluster import ENDPOINTS, GATEWAY, NODES, ClusterError
-from curlew_audit.disk_faults import corrupt_files, restore_copy
+from curlew_audit.disk_faults import corrupt_files, restore_copy, restore_snapshot, take_snapshot
 from curlew_audit.recovery.operator import RecoveryOperator
+from curlew_audit.recovery.random_steps import repair_cluster, run_random_steps
 
 # What a node logs at the steps of a recovery or a readmission.
 STEP_PATTERNS = [rb"sealed, because", rb"starting a new epoch", rb"joining under a new id"]
 READMISSION_PATTERNS = [rb"superseded", rb"installing a checkpoint", rb"joining under a new id"]
 STEP_TIMEOUT_S = 8
+RANDOM_STEP_COUNT = 20
+# Lets a stopped process finish its system calls.
+SIGNAL_DELAY_S = 0.2
 LOG_POLL_INTERVAL_S = 0.001
 # Stretches the steps of a command, so that a fault can fall between them.
 LINK_DELAY_S = 0.015
@@ -69,10 +73,23 @@ class Scenarios:
         for directory in map(self.cluster.get_data_directory, names):
             shutil.copytree(directory, directory.with_suffix(".copy"))
 
-    def restore_disks(self, names: Sequence[str], keep_inodes: bool) -> None:
-        self.operator.print_step(f"restore the copies of {names}, keep_inodes={keep_inodes}")
+    async def take_snapshots(self, names: Sequence[str]) -> None:
+        self.operator.print_step(f"take snapshots of {names}")
+        self.cluster.send_signal(names, signal.SIGSTOP)
+        await asyncio.sleep(SIGNAL_DELAY_S)
+        for name in names:
+            take_snapshot(self.cluster.get_data_directory(name))
+        self.cluster.send_signal(names, signal.SIGCONT)
+
+    def restore_snapshots(self, names: Sequence[str]) -> None:
+        self.operator.print_step(f"restore the snapshots of {names}")
+        for name in names:
+            restore_snapshot(self.cluster.get_data_directory(name))
+
+    def restore_disks(self, names: Sequence[str]) -> None:
+        self.operator.print_step(f"restore the copies of {names}")
         for directory in map(self.cluster.get_data_directory, names):
-            restore_copy(directory.with_suffix(".copy"), directory, keep_inodes)
+            restore_copy(directory.with_suffix(".copy"), directory, keep_inodes=False)
 
     async def wait_for_step(self, names: Sequence[str], patterns: list[bytes]) -> None:
         """Returns shortly after one of `names` has logged a random one of `patterns`."""
@@ -302,7 +319,7 @@ class Scenarios:
         operator.start_nodes(self.lost)
         await operator.wait_until_ready(NODES)
         await self.kill_majority_without_loss()
-        self.restore_disks(self.lost[:1], keep_inodes=False)
+        self.restore_disks(self.lost[:1])
         if self.generator.random() < 0.5:
             corrupt_files(self.cluster.get_data_directory(self.lost[0]), self.generator)
         operator.wipe_disks(self.lost[1:])
@@ -319,7 +336,7 @@ class Scenarios:
         """Every node restarts on a copy of its latest files, and nothing may be lost."""
         await self.operator.kill_nodes(NODES)
         self.copy_disks(NODES)
-        self.restore_disks(NODES, keep_inodes=False)
+        self.restore_disks(NODES)
         self.operator.start_nodes(NODES)
         await self.operator.recover_cluster(NODES, self.first_epoch, inf)
 
@@ -342,23 +359,60 @@ class Scenarios:
         await operator.check_kept_files(self.lost, self.first_epoch)
 
     async def run_rollback_past_recovery(self) -> None:
-        """After all members have rejoined, two of them return to their disks from before the recovery."""
+        """After the readmissions, two members are rolled back to before the recovery, or to one of its steps."""
         operator = self.operator
         await self.kill_majority_without_loss()
         names = self.generator.sample(NODES, 2)
-        await operator.kill_nodes(names)
-        self.copy_disks(names)
-        operator.start_nodes(self.kept)
+        await operator.wait_for_statuses(self.kept, bool)
+        command = asyncio.create_task(operator.run_recover(self.kept[0], self.lost))
+        if self.generator.random() < 0.5:
+            await self.wait_for_step(self.kept, STEP_PATTERNS)
+        await self.take_snapshots(names)
+        await command
         epoch = await self.recover_kept_members(inf)
         await self.return_lost_members()
         await operator.kill_nodes(NODES if self.generator.random() < 0.5 else names)
-        self.restore_disks(names, keep_inodes=self.generator.random() < 0.5)
+        self.restore_snapshots(names)
         operator.start_nodes(NODES)
         others = [name for name in NODES if name not in names]
-        await operator.wait_until_sealed(names)
         await operator.wait_until_ready(others)
-        for name in names:
+        await operator.sleep_between(2, 3)
+        for name in await operator.list_sealed_nodes():
             await operator.readmit_member(name, others, epoch)
+
+    async def run_rollback_beside_holder(self) -> None:
+        """A rolled-back node must not elect two lagging ones, while it alone reaches a node with the newer entries."""
+        operator = self.operator
+        rolled_back, holder, stopped = self.lost
+        await operator.kill_nodes(self.kept)
+        await self.take_snapshots([rolled_back])
+        await operator.sleep_between(2, 3)
+        await operator.kill_nodes(self.lost if self.generator.random() < 0.7 else [rolled_back, stopped])
+        self.restore_snapshots([rolled_back])
+        self.cluster.block_links([link for name in self.kept for link in ((name, holder), (holder, name))])
+        operator.start_nodes([holder])
+        await operator.wait_for_statuses([holder], bool)
+        operator.start_nodes([rolled_back, *self.kept])
+        await operator.sleep_between(13, 14)
+        operator.isolate_endpoints([])
+        operator.start_nodes(NODES)
+
+    async def run_rollback_of_all_nodes(self) -> None:
+        """The epoch loses records and uses their sequence numbers again, so listeners must get gap notices."""
+        operator = self.operator
+        operator.history.unchecked_promises += ["durable", "one_history", "linearizable"]
+        await self.take_snapshots(NODES)
+        await operator.kill_nodes([await self.cluster.find_leader()])
+        await operator.sleep_between(0.1, 1)
+        await operator.kill_nodes(ENDPOINTS)
+        self.restore_snapshots(NODES)
+        operator.start_nodes(ENDPOINTS)
+
+    async def run_random_commands(self) -> None:
+        """Recoveries and readmissions at random, on any side of changing partitions."""
+        self.operator.history.unchecked_promises.append("serial_keys")
+        await run_random_steps(self.operator, RANDOM_STEP_COUNT)
+        await repair_cluster(self.operator)
 
     async def upgrade_processes(self, names: Sequence[str]) -> None:
         await self.cluster.stop_processes(list(ENDPOINTS), self.generator.choice([signal.SIGTERM, signal.SIGKILL]))
@@ -394,6 +448,16 @@ class Scenarios:
         await self.recover_with_old_release()
         await self.upgrade_processes(ENDPOINTS)
         await self.return_lost_members()
+
+    async def run_upgrade_with_rivals(self) -> None:
+        """Under the earlier release, a recovery has met the majority that kept serving."""
+        self.operator.history.unchecked_promises.append("serial_keys")
+        self.isolate_kept_members()
+        await self.recover_with_old_release()
+        self.operator.isolate_endpoints([])
+        await self.operator.sleep_between(0.5, 8)
+        await self.upgrade_processes(ENDPOINTS)
+        await repair_cluster(self.operator)
 
     async def run_upgrade_after_rejoin(self) -> None:
         """The earlier release has recovered the cluster and taken its lost members back. This one recovers it again."""
