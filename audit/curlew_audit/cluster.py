@@ -51,6 +51,8 @@ class Cluster:
         self.gateway_secret_file = directory / "credential" if has_gateway_credential else self.secret_file
         self.admin_token = ""
         self.allowed_origins: list[str] = []
+        # The names in each node's `--peers` at its next start.
+        self.peer_names = dict.fromkeys(NODES, NODES)
         self.version = 0
         self.has_live_queries = True
         self.epoch: str | None = None
@@ -128,7 +130,7 @@ class Cluster:
         self.send_proxy_command({"blocked": list(directions), "reset": reset})
 
     def start_stopped_processes(self, names: Sequence[str] = ENDPOINTS) -> None:
-        """Starts those of `names` that are not running, always with the same command."""
+        """Starts those of `names` that are not running."""
         for name in names:
             if name in self.processes:
                 continue
@@ -138,11 +140,13 @@ class Cluster:
             else:
                 arguments = ["node", "--data-dir", str(self.get_data_directory(name))]
                 arguments += ["--peer-listen", self.get_peer_address(name, name)]
-                arguments += ["--peers", ",".join(f"{node}={self.get_peer_address(name, node)}" for node in NODES)]
+                peers = [f"{node}={self.get_peer_address(name, node)}" for node in self.peer_names[name]]
+                arguments += ["--peers", ",".join(peers)]
                 arguments += ["--log-retention", "1MiB", "--query-threads", "2", "--speculation-threads", "3"]
             arguments += ["--name", name, "--listen", f"{self.host}:{self.client_ports[name]}"]
             arguments += ["--secret-file", str(self.gateway_secret_file if name == GATEWAY else self.secret_file)]
             arguments += [f"--allow-origin={origin}" for origin in self.allowed_origins]
+            self.history.process_starts.append((name, time.monotonic()))
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
 

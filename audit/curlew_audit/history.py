@@ -205,6 +205,7 @@ class History:
     job_runs: dict[str, int] = field(default_factory=dict)
     # The records of each subject in the samples of `curlew log`.
     logged_subjects: Counter[str] = field(default_factory=Counter)
+    process_starts: list[tuple[str, float]] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)
     deploy_times_s: dict[int, float] = field(default_factory=dict)

@@ -15,18 +15,19 @@ from pathlib import Path
 
 import aiohttp
 
+from curlew_audit.client import create_client
 from curlew_audit.cluster import ENDPOINTS, NODES, Cluster, ClusterError
 from curlew_audit.history import Finding
 from curlew_audit.recovery.checks import PROMISES, check_history
 from curlew_audit.recovery.operator import RecoveryOperator
 from curlew_audit.recovery.record import RecoveryHistory
 from curlew_audit.recovery.scenarios import SCENARIOS, Scenarios
-from curlew_audit.recovery.workload import create_workload
+from curlew_audit.recovery.workload import choose_old_events, create_workload, resume_after_event
 from curlew_audit.report import print_verdicts
 
 UPGRADE_PREFIX = "upgrade"
 # The promises that only some scenarios exercise.
-COUNTED_PROMISES = ("sealed", "kept_files", "missing_count", "refusals", "unknown_epoch", "equal_replicas")
+COUNTED_PROMISES = ("foreign", "sealed", "kept_files", "missing_count", "refusals", "unknown_epoch", "equal_replicas")
 
 
 @dataclass
@@ -54,6 +55,9 @@ async def check_final_state(operator: RecoveryOperator) -> None:
     entries = await operator.export_epoch(NODES, expected_epoch)
     has_tick = any(entry["operationId"].startswith("tick") for entry in entries[entry_count:])
     operator.history.require("procedure", has_tick, "no task ran in the last 1.5 s")
+    client = await create_client(operator.cluster, 0, "resumer")
+    for event in choose_old_events(operator.history.frames):
+        await resume_after_event(client, event)
 
 
 async def record_scenario(run: Run, history: RecoveryHistory) -> None:

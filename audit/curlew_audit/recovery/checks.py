@@ -1,11 +1,11 @@
 """The promises of docs/recovery.md about a forced recovery, and their pure checks."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
-from curlew_audit.history import Finding, JsonObject
+from curlew_audit.history import Attempt, Finding, JsonObject
 from curlew_audit.recovery.record import RecoveryHistory, get_epoch
 
 PROMISES = {
@@ -15,6 +15,8 @@ PROMISES = {
     "at_most_once": "A keyed call or a task occurrence is in a history once, also across a recovery",
     "no_effect": "A call that got not_executed is in no history",
     "unknown_epoch": "A cursor gets no data from an epoch that has not retired its own",
+    "gateway": "A running gateway never returns to an epoch that it has left",
+    "foreign": "A node does not serve another cluster's directory while its peers are silent",
     "no_silent_gap": "A listener's events are consecutive, or it gets a gap notice",
     "serial_keys": "No serial key is given out again after a recovery",
     "sealed": "Lost members seal at first contact, stay sealed, and then answer nothing",
@@ -138,6 +140,19 @@ def check_calls(history: RecoveryHistory, observations: list[Observation]) -> It
             yield Finding("linearizable", f"position {newest_positions[epoch]} was seen before {attempt}")
 
 
+def check_gateways(history: RecoveryHistory) -> Iterator[Finding]:
+    first_replies: dict[tuple[str, int], dict[str, Attempt]] = defaultdict(dict)
+    for attempt in sorted(history.attempts, key=lambda each: each.received_s):
+        if attempt.response.get("result") and attempt.sent_s > history.upgrade_s:
+            starts = [name for name, time_s in history.process_starts if time_s < attempt.received_s]
+            replies = first_replies[attempt.endpoint, starts.count(attempt.endpoint)]
+            epoch = get_epoch(attempt.response["cursor"])
+            replies.setdefault(epoch, attempt)
+            for seen_epoch, reply in replies.items():
+                if reply.received_s < attempt.sent_s and not may_follow(history, seen_epoch, epoch):
+                    yield Finding("gateway", f"{attempt} follows {reply}")
+
+
 def check_streams(history: RecoveryHistory) -> Iterator[Finding]:
     last_events: dict[str, JsonObject] = {}
     listeners_with_gap: set[str] = set()
@@ -170,6 +185,7 @@ def check_history(history: RecoveryHistory) -> list[Finding]:
         *check_histories(observations),
         *check_serial_keys(history, observations),
         *check_calls(history, observations),
+        *check_gateways(history),
         *check_streams(history),
     ]
     return [finding for finding in findings if finding.promise not in history.unchecked_promises]

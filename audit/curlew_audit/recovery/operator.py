@@ -84,6 +84,18 @@ class RecoveryOperator:
         is_unchanged = was_sealed == await self.list_sealed_nodes()
         self.history.require("refusals", is_unchanged, f"the sealed nodes changed with {output!r}")
 
+    async def expect_unknown_epoch(self, recovered_name: str, lost_name: str) -> None:
+        """Gives a cursor of one node to each streaming HTTP route of the other, which must answer without data."""
+        http, get_url = self.cluster.http, self.cluster.get_url
+        async with http.post(f"{get_url(recovered_name)}/v1/call/readHead", json={}) as response:
+            cursor = (await response.json())["cursor"]
+        headers = {"Authorization": f"Bearer {self.cluster.admin_token}", "Last-Event-ID": cursor}
+        for route in ("events?room=chain", "watch/readHead", f"log?after={cursor}"):
+            async with http.get(f"{get_url(lost_name)}/v1/{route}", headers=headers) as response:
+                text = (await response.content.readuntil(b"}")).decode()
+            is_refused = "unknown_epoch" in text or "unavailable" in text
+            self.history.require("unknown_epoch", is_refused, f"{lost_name} answered {route} with {text!r}")
+
     async def list_sealed_nodes(self) -> list[str]:
         return [name for name in NODES if (await self.cluster.get_status(name)).get("role") == "sealed"]
 

@@ -148,6 +148,7 @@ class Scenarios:
         self.isolate_kept_members()
         await self.operator.sleep_between(0, 2)
         await self.recover_kept_members()
+        await self.operator.expect_unknown_epoch(self.kept[0], self.lost[0])
         await self.return_lost_members()
 
     async def run_gateway_on_both_sides(self) -> None:
@@ -184,20 +185,45 @@ class Scenarios:
         await self.return_lost_members()
 
     async def run_removed_majority(self) -> None:
-        """The lost members still serve when they are removed, and must stop at first contact all the same."""
+        """One side removes the other, also from `--peers`. The lost members must stop at first contact all the same."""
         operator = self.operator
         self.isolate_kept_members()
         await self.recover_kept_members()
-        for name in self.lost:
-            await operator.run_command(self.kept[0], "member", "remove", name)
-        await operator.kill_nodes(self.kept)
-        operator.start_nodes(self.kept)
-        await operator.wait_until_ready(self.kept)
+        remaining, removed = self.generator.sample([self.kept, self.lost], 2)
+        for name in removed:
+            await operator.run_command(remaining[0], "member", "remove", name)
+        await operator.kill_nodes(remaining)
+        self.cluster.peer_names |= dict.fromkeys(remaining, remaining)
+        operator.start_nodes(remaining)
+        await operator.wait_until_ready(remaining)
         operator.isolate_endpoints([])
         await operator.wait_until_sealed(self.lost, self.first_epoch)
-        for name in self.lost:
+        for name in self.lost if removed == self.lost else []:
             await operator.run_command(self.kept[0], "member", "add", name, self.cluster.get_peer_address(name, name))
         await operator.readmit_majority(self.lost, self.kept, self.first_epoch)
+
+    async def run_foreign_directory(self) -> None:
+        """An isolated member starts on the directory of a cluster of one node with its name."""
+        operator, names = self.operator, self.kept[:1]
+        await operator.kill_nodes(names)
+        operator.wipe_disks(names)
+        operator.isolate_endpoints(names)
+        self.cluster.peer_names[names[0]] = names
+        operator.start_nodes(names)
+        await operator.run_command(names[0], "init")
+        await operator.wait_until_ready(names)
+        await operator.kill_nodes(names)
+        self.cluster.peer_names[names[0]] = NODES
+        operator.start_nodes(names)
+        for _ in range(2):
+            await operator.sleep_between(4, 5)
+            status = await self.cluster.get_status(names[0])
+            is_ignored = not status["ready"] and not await operator.list_sealed_nodes()
+            operator.history.require("foreign", is_ignored, f"the node is ready, or a node is sealed: {status}")
+            operator.isolate_endpoints([])
+        await operator.kill_nodes(names)
+        operator.wipe_disks(names)
+        operator.start_nodes(names)
 
     async def run_interrupted_command(self) -> None:
         """Members are killed, paused or isolated between the steps of two commands in a row."""

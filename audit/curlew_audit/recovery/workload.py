@@ -2,13 +2,17 @@
 
 import asyncio
 import itertools
+import json
 import time
+from collections import defaultdict
 from collections.abc import Coroutine
 from contextlib import suppress
+from dataclasses import replace
 
 from curlew_audit.client import BACKOFF_S, Client, create_client
 from curlew_audit.cluster import ENDPOINTS, NETWORK_ERRORS, Cluster
 from curlew_audit.history import JsonObject, StreamFrame
+from curlew_audit.listeners import parse_event_stream
 
 ROAMING_CALLER_COUNT = 6
 THINK_TIME_S = 0.02
@@ -71,6 +75,32 @@ async def run_listener(client: Client, endpoints: list[str], names_epoch: bool) 
                         cursor = f"{welcome['epoch']}-{seq}-{index}-{branch}"
                         record_frame("event", {"result": entry, "seq": seq, "cursor": cursor})
         await asyncio.sleep(BACKOFF_S)
+
+
+def choose_old_events(frames: list[StreamFrame]) -> list[StreamFrame]:
+    """Returns the first and the last events of each branch, where lost records and their replacements lie."""
+    branches: dict[tuple[str, str], dict[int, StreamFrame]] = defaultdict(dict)
+    for frame in frames:
+        if frame.kind == "event":
+            epoch, _, _, branch = frame.body["cursor"].split("-")
+            branches[epoch, branch][frame.body["seq"]] = frame
+    return [events[seq] for events in branches.values() for seq in {min(events), max(events)}]
+
+
+async def resume_after_event(client: Client, event: StreamFrame) -> None:
+    """Records `event`, and the first event or gap notice after its cursor, as a stream of their own."""
+    endpoint, cursor = client.generator.choice(ENDPOINTS), event.body["cursor"]
+    url = f"{client.cluster.get_url(endpoint)}/v1/events"
+    async with client.cluster.http.get(url, params={"room": "chain", "after": cursor}) as response:
+        async for fields in parse_event_stream(response.content):
+            name, body = fields.get("event"), json.loads(fields["data"])
+            if name == "message":
+                name, body = "event", {"result": body["data"], "seq": body["seq"], "cursor": fields["id"]}
+            if name in ("event", "gap"):
+                frame = StreamFrame(cursor, endpoint, time.monotonic(), name, body)
+                client.cluster.history.frames += [replace(event, listener=cursor), frame]
+                client.cluster.history.operation_counts["resumes from old cursors"] += 1
+                return
 
 
 async def create_workload(cluster: Cluster, seed: int) -> list[Coroutine[None, None, None]]:
