@@ -25,7 +25,7 @@ The source was to become smaller than at 46df65c.
 | Unit tests | 4,871 | | 4,420 |
 
 The estimate was that the recovery deletes 780 lines and adds 350. Readmission, the refusals and their messages, the reader of the old format, roles and offline reading were not in it. The split removed
-duplicated logic, and spent most of that on accessors and imports. Of the 306 extra lines, 75 are imports, 48 comments and 107 blank.
+duplicated logic, and spent most of that on accessors and imports. Of the 306 extra lines, 75 are imports, 48 comments and 107 blank. Later fixes brought the source to 6,937 lines, and the unit tests to 4,616.
 
 ## CPU time
 

@@ -142,7 +142,8 @@ fn explain_seal(node: &Node, seal: &Seal) -> String {
         "sealed, because {cause}; `curlew member readmit {name}` keeps its files, and lets it rejoin"
     );
     match find_serving_membership(node) {
-        Some(_) => reason,
+        Some(serving) if serving.members.contains_key(name) => reason,
+        Some(_) => format!("{reason} after `curlew member add`, since the cluster no longer lists it"),
         None => format!("{reason} once it reaches a leader; if no epoch has one, run `{RECOVER_COMMAND}`"),
     }
 }

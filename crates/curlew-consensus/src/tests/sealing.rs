@@ -291,6 +291,11 @@ fn recovery_on_the_old_side_asks_the_members_that_only_the_new_epoch_has() {
     cluster.heal();
     wait_until_sealed(&mut cluster, &[a, b]);
     assert_eq!(run_recovery(&mut cluster, a, &[]), Err(AdminError::RecoveryNotNeeded));
+
+    assert!(get_reason(&cluster, a).contains("after `curlew member add`"));
+    assert_eq!(add_member(&mut cluster, recovered, a), Ok(()));
+    readmit_member(&mut cluster, recovered, a).unwrap();
+    cluster.wait_until("the removed node votes again", |cluster| cluster.is_ready(a));
 }
 
 #[test]
