@@ -14,6 +14,8 @@ import {
 } from "@curlew/server";
 import { VERSION } from "./version";
 
+export * from "./watched";
+
 const access = ["user"];
 
 export const zones = table({ id: t.int(), count: t.int() }, { primaryKey: "id" });

@@ -36,6 +36,7 @@ fn bundle_version(version: usize) -> anyhow::Result<Payload> {
     let directory = tempfile::tempdir()?;
     let version_source = include_str!("../app/version.ts").replace("= 1;", &format!("= {version};"));
     std::fs::write(directory.path().join("app.ts"), include_str!("../app/app.ts"))?;
+    std::fs::write(directory.path().join("watched.ts"), include_str!("../app/watched.ts"))?;
     std::fs::write(directory.path().join("version.ts"), version_source)?;
     let curlew_bundler::Bundle { code, source_map, .. } =
         curlew_bundler::bundle_application(directory.path())?;

@@ -381,4 +381,80 @@ pub const BUGS: &[Bug] = &[
         name: "serve-cursor-of-unretired-epoch",
         edits: &[("curlew-types/src/lineage.rs", "if self.contains_epoch(epoch) ||", "if true ||")],
     },
+    Bug {
+        name: "miss-write-during-watch-run",
+        edits: &[(
+            "curlew-replica/src/subscriptions/live_queries.rs",
+            "if !recent_writes.is_unchanged_since(round.cursor.position.seq, &reads) {",
+            "if false {",
+        )],
+    },
+    Bug {
+        name: "keep-watch-results-after-deploy",
+        edits: &[(
+            "curlew-replica/src/subscriptions/live_queries.rs",
+            "Some(_) => self.table.list_evaluations(),",
+            "Some(_) => Vec::new(),",
+        )],
+    },
+    Bug {
+        name: "share-handler-that-reads-caller-later",
+        edits: &[(
+            "curlew-replica/src/subscriptions/queue.rs",
+            "self.key.scope == Scope::Shared &&",
+            "self.key.scope == Scope::Shared && self.previous_result.is_none() &&",
+        )],
+    },
+    Bug {
+        name: "extend-invalid-watch-result",
+        edits: &[(
+            "curlew-replica/src/subscriptions/evaluation.rs",
+            "ended.map(|ended| ended.last_valid_round.cursor)",
+            "ended.and(None)",
+        )],
+    },
+    Bug {
+        name: "show-result-before-access-check",
+        edits: &[(
+            "curlew-gateway/src/core/watches/evaluations.rs",
+            ".reduce(|left, right| left.intersect(&right))",
+            ".next()",
+        )],
+    },
+    Bug {
+        name: "patch-result-that-client-skipped",
+        edits: &[(
+            "curlew-gateway/src/core/watches/results.rs",
+            "*base_number == base.serial_number",
+            "*base_number >= base.serial_number",
+        )],
+    },
+    Bug {
+        name: "start-watch-without-cursor",
+        edits: &[(
+            "curlew-gateway/src/core/watches/registrations.rs",
+            "after: query.after }",
+            "after: query.after.map(|after| Cursor { position: curlew_types::Position::end_of(Default::default()), ..after }) }",
+        )],
+    },
+    Bug {
+        name: "omit-behind-notice",
+        edits: &[(
+            "curlew-gateway/src/core/watches/group.rs",
+            "behind_ids.push(member.frame_id);",
+            "",
+        )],
+    },
+    Bug {
+        name: "keep-starved-watch-live",
+        edits: &[("curlew-protocol/src/watch_link.rs", "LAG_MS: u64 = 1_000;", "LAG_MS: u64 = 60_000;")],
+    },
+    Bug {
+        name: "reply-before-watches",
+        edits: &[(
+            "curlew-client/src/sans_io/watches.rs",
+            "if self.is_reflected(&reply) {",
+            "if true {",
+        )],
+    },
 ];

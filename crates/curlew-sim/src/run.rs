@@ -20,6 +20,8 @@ use crate::world::{World, trace};
 
 /// The stack size of a thread that runs seeds.
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
+/// The share of the seeds in which clients watch live queries.
+const WATCH_PROBABILITY: f64 = 0.75;
 /// How long load and faults go on from the start of a restore.
 const RESTORE_LOAD_DURATION: Duration = Duration::from_secs(3);
 
@@ -99,6 +101,9 @@ impl World {
         }
         self.set_up_cluster();
         self.start_load();
+        if self.random.random_bool(WATCH_PROBABILITY) {
+            self.start_watch_load();
+        }
         self.disturb_load_for(self.config.load_duration);
         let backup = self.config.has_restore.then(|| {
             let delay = self.config.load_duration.mul_f64(self.random.random());
@@ -192,6 +197,7 @@ impl World {
                     listener.stream.as_ref().is_some_and(is_complete) || world.is_refused_guest(index, target)
                 })
         });
+        self.wait_until("every watch is current", |world| world.are_watches_current(target));
         self.wait_until("every refused guest is told", |world| world.are_guests_told(target));
         for host in self.faults.members.clone() {
             self.wait_until("every member has applied the last mutation", |world| {

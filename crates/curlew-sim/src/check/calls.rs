@@ -107,7 +107,7 @@ impl CallTable {
 }
 
 /// What a read must include.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct ReadFloor(pub Option<Cursor>);
 
 impl Checker {

@@ -20,6 +20,8 @@ mod steadiness;
 mod streams;
 mod task_starts;
 mod waiting_tasks;
+mod watched_queries;
+mod watches;
 
 use std::collections::BTreeMap;
 
@@ -38,6 +40,10 @@ pub(crate) use self::restore::BackupPosition;
 pub(crate) use self::streams::StreamCheck;
 pub(crate) use self::task_starts::TaskStarts;
 pub(crate) use self::waiting_tasks::WaitingTasks;
+pub(crate) use self::watched_queries::{WatchedCall, WatchedQuery};
+pub(crate) use self::watches::WatchCheck;
+#[cfg(test)]
+pub(crate) use self::watches::WatchResult;
 use crate::config::Config;
 use crate::coverage::{Coverage, Path};
 use crate::host::MAX_CLOCK_ERROR_MS;

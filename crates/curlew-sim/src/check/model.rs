@@ -22,11 +22,11 @@ pub(super) const SWEEP_KEY: &str = "";
 pub(crate) struct Rows {
     /// The deployed version, or 0.
     pub version: usize,
-    counts: [u64; ZONE_COUNT],
+    pub(super) counts: [u64; ZONE_COUNT],
     /// Each job's one driver, and its priority.
-    jobs: [Option<(u64, i64)>; JOB_COUNT],
+    pub(super) jobs: [Option<(u64, i64)>; JOB_COUNT],
     /// The one field of each note that may be set, and its job.
-    notes: [Option<(NoteField, Option<usize>)>; NOTE_COUNT],
+    pub(super) notes: [Option<(NoteField, Option<usize>)>; NOTE_COUNT],
 }
 
 impl Rows {

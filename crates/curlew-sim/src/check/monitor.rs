@@ -21,6 +21,7 @@ impl World {
         }
         self.get_standalone_gateways().for_each(|host| self.record_ready_status(host));
         self.check_task_lateness();
+        self.check_watch_staleness();
         self.monitor_seals();
         self.update_fault_budget();
         self.schedule_after(MONITOR_INTERVAL, Self::run_monitor);

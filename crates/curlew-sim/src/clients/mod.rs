@@ -9,6 +9,8 @@ mod operator_repair;
 #[cfg(test)]
 mod scripted;
 mod session;
+mod watch_stream;
+mod watches;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,6 +25,7 @@ pub(crate) use self::listener::Listener;
 pub(crate) use self::operator_repair::Repair;
 pub(crate) use self::session::Session;
 use crate::application::{Mutation, draw_rooms};
+use crate::check::WatchedCall;
 use crate::host::{SocketAddress, SocketOwner};
 use crate::random::Draw;
 use crate::world::{HostId, World};
@@ -32,6 +35,9 @@ pub(crate) struct Clients {
     pub sessions: Vec<Session>,
     pub http: Vec<HttpClient>,
     pub listeners: Vec<Listener>,
+    pub watch_streams: Vec<watch_stream::WatchStream>,
+    /// The calls from which random watches are drawn.
+    watched_calls: Vec<WatchedCall>,
     #[cfg(test)]
     pub scripted: Vec<scripted::ScriptedClient>,
     /// The HTTP calls and admin requests that have not ended.
@@ -46,7 +52,8 @@ impl Clients {
         let listener_sockets = self.listeners.iter().map(|listener| listener.socket);
         let session_sockets =
             self.sessions.iter().flat_map(|session| [session.socket, session.standby_socket]);
-        session_sockets.chain(listener_sockets).flatten().collect()
+        let watch_sockets = self.watch_streams.iter().map(|stream| stream.socket);
+        session_sockets.chain(listener_sockets).chain(watch_sockets).flatten().collect()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -154,6 +161,7 @@ impl World {
             SocketOwner::Session(index) if self.clients.sessions[index].is_standby(socket) => return true,
             SocketOwner::Session(index) => self.clients.sessions[index].socket,
             SocketOwner::Listener(index) => self.clients.listeners[index].socket,
+            SocketOwner::WatchStream(index) => self.clients.watch_streams[index].socket,
             #[cfg(test)]
             SocketOwner::Scripted(_) => return true,
         };
@@ -165,6 +173,7 @@ impl World {
             _ if !self.is_socket_open(socket) => {}
             SocketOwner::Session(index) => self.receive_frames(index, socket, bytes),
             SocketOwner::Listener(index) => self.receive_event_stream(index, bytes),
+            SocketOwner::WatchStream(index) => self.receive_watch_stream(index, bytes),
             #[cfg(test)]
             SocketOwner::Scripted(index) => self.clients.scripted[index].receive_bytes(bytes),
         }
@@ -178,6 +187,7 @@ impl World {
             }
             SocketOwner::Session(index) => self.disconnect_session(index),
             SocketOwner::Listener(index) => self.reconnect_listener(index),
+            SocketOwner::WatchStream(index) => self.reconnect_watch_stream(index),
             #[cfg(test)]
             SocketOwner::Scripted(_) => {}
         }

@@ -15,6 +15,7 @@ use curlew_protocol::frame::{ClientFrame, JoinQuery, ServerFrame};
 use curlew_types::{CallError, CallId, Payload, RoomAddress, SystemCode};
 use rand::Rng;
 
+use super::watches::{SessionWatches, record_watch_frame};
 use crate::application::{Mutation, QUERY_NAME, USER_ROLE};
 use crate::check::{CallIndex, DEPLOY_ROOM, ReadFloor, StreamCheck};
 use crate::coverage::Path;
@@ -39,6 +40,7 @@ pub(crate) struct Session {
     pub socket: Option<SocketAddress>,
     pub standby_socket: Option<SocketAddress>,
     pub subscriptions: BTreeMap<RequestId, StreamCheck>,
+    pub watches: SessionWatches,
     /// The final reply to each mutation.
     pub replies: BTreeMap<CallIndex, Reply>,
     pub encoding: Encoding,
@@ -54,7 +56,7 @@ pub(crate) struct Session {
     decoders: BTreeMap<u64, FrameDecoder>,
     requests: BTreeMap<RequestId, Request>,
     /// The newest cursor that the application has seen.
-    floor: ReadFloor,
+    pub(super) floor: ReadFloor,
     timer_at: Option<Duration>,
 }
 
@@ -84,6 +86,7 @@ impl World {
             socket: None,
             standby_socket: None,
             subscriptions: BTreeMap::new(),
+            watches: SessionWatches::default(),
             replies: BTreeMap::new(),
             standby_count: 0,
             move_count: 0,
@@ -209,6 +212,7 @@ impl World {
             let is_expiry = matches!(&frame, ServerFrame::Closed { error } if *error.code == *SystemCode::TokenExpired.as_str());
             self.checker.coverage.record_if(is_expiry, Path::TokenExpired);
             self.checker.coverage.record_if(matches!(frame, ServerFrame::Move { .. }), Path::MoveAdvised);
+            record_watch_frame(&mut self.checker.coverage, &frame);
             if let ServerFrame::Reply { id, .. } = &frame {
                 self.clients.sessions[index].unanswered_ids.remove(id);
             }
@@ -229,7 +233,7 @@ impl World {
     }
 
     /// Carries out the core's commands, checks its notifications and sets its timer.
-    fn drive_session(&mut self, index: usize) {
+    pub(super) fn drive_session(&mut self, index: usize) {
         while let Some(command) = self.clients.sessions[index].core.poll_command() {
             self.run_command(index, command);
         }
@@ -342,6 +346,7 @@ impl World {
         match request {
             Request::Mutation(call) => {
                 checker.check_mutation_reply(call, &reply.result, reply.cursor);
+                session.watches.raise_live_floor(checker, reply.cursor);
                 session.replies.insert(call, reply);
             }
             Request::Query(floor) => checker.check_read(floor, Some(&reply.result), reply.cursor),
@@ -388,7 +393,7 @@ impl World {
             Notification::State(ConnectionState::Closed { error }) => {
                 panic!("session {index} was closed: {error}")
             }
-            Notification::Watches { .. } => {}
+            Notification::Watches { live_cursor, items } => self.check_watch_items(index, live_cursor, items),
             Notification::Moved { .. } => {
                 session.move_count += 1;
                 checker.coverage.record(Path::ClientMoved);

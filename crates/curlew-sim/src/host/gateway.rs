@@ -36,6 +36,7 @@ pub(super) struct LinkAddress {
 pub(crate) enum SocketOwner {
     Session(usize),
     Listener(usize),
+    WatchStream(usize),
     /// A scenario's own WebSocket.
     #[cfg(test)]
     Scripted(usize),

@@ -66,7 +66,7 @@ pub(super) struct Thread {
 
 impl Process {
     /// Returns when, by its monotonic clock, the last stall or slowdown of the threads ends.
-    pub(super) fn get_fault_end(&self, kinds: &[ThreadKind]) -> Duration {
+    pub fn get_fault_end(&self, kinds: &[ThreadKind]) -> Duration {
         let threads = kinds.iter().map(|&kind| &self.threads[kind as usize]);
         let end = threads.map(|thread| thread.stalled_until.max(thread.slow_until)).max();
         end.unwrap_or_default().saturating_sub(self.started_at)

@@ -8,7 +8,7 @@ use crate::network::{Closure, list_routes};
 use crate::world::{HostId, World};
 
 impl World {
-    fn commit_mutation(&mut self, gateway: HostId, mutation: Mutation) {
+    pub(super) fn commit_mutation(&mut self, gateway: HostId, mutation: Mutation) {
         let call = self.start_mutation(gateway, mutation);
         assert_eq!(self.wait_for_commit(call), None);
     }

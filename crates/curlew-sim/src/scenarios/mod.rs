@@ -12,6 +12,7 @@ mod copy_of_sole_voter;
 mod credits_of_parked_calls;
 mod deposed_leader_answers_admin;
 mod join_ahead_of_stream;
+mod live_queries;
 mod lost_refusal;
 mod move_after_member_change;
 mod moving_clients;
