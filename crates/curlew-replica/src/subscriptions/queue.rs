@@ -28,6 +28,8 @@ const JOBS_PER_WORKER: usize = 16;
 /// No job starts while this many runs wait for the subscription machine. A backlog so stays in the fair queues, and not
 /// in that machine's mailbox, where every other result would wait behind it.
 const MAX_UNHANDLED_RUNS: usize = 128;
+/// About what a run costs the subscription machine. That can exceed the run time, so it counts against the query's share.
+const RUN_OVERHEAD: Duration = Duration::from_micros(25);
 
 /// Returns the lane whose limit is at least twice `run_time`.
 pub(super) fn choose_lane(run_time: Duration) -> usize {
@@ -169,7 +171,7 @@ impl WatchQueue {
         let Assignment { lane, queued, .. } = assignment;
         let state = &mut *self.0.lock();
         state.running_counts[lane] -= 1;
-        state.lanes[lane].charge(&queued, run_time);
+        state.lanes[lane].charge(&queued, run_time + RUN_OVERHEAD);
         if is_overdue {
             state.lanes[lane + 1].push_back(queued);
         } else {
