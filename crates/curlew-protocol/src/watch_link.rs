@@ -80,7 +80,7 @@ pub enum WatchResponse {
 }
 
 /// The changes through one cursor. A gateway applies all of them before it shows any. A link with bound watches gets
-/// a round whenever the cursor advances, at most once in 8 ms unless a result has changed.
+/// a round whenever the cursor advances: at once from an idle node, and every 8 ms from a busy one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Round {
     /// Every open interval now extends through this cursor. Within an epoch it never decreases.

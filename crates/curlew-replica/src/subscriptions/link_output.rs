@@ -40,6 +40,10 @@ pub(super) struct LinkOutput {
 }
 
 impl LinkOutput {
+    pub fn is_active(&self) -> bool {
+        !self.evaluations.is_empty()
+    }
+
     fn mark_changed(&mut self, id: EvaluationId) -> &mut LinkEvaluation {
         let entry = self.evaluations.entry(id).or_default();
         if !std::mem::replace(&mut entry.is_changed, true) {
@@ -88,7 +92,7 @@ impl LinkOutput {
         start: RoundStart,
         get_evaluation: impl Fn(EvaluationId) -> &'a Evaluation,
     ) -> Option<Round> {
-        if self.evaluations.is_empty() || self.unacknowledged_bytes >= WATCH_WINDOW_BYTES {
+        if !self.is_active() || self.unacknowledged_bytes >= WATCH_WINDOW_BYTES {
             return None;
         }
         let (updates, bindings, released) = Default::default();

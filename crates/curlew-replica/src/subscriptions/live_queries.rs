@@ -38,6 +38,8 @@ pub(super) struct LiveQueries {
     /// The version of the current round, while any watch exists.
     round_version: Option<Version>,
     open_round: Option<OpenRound>,
+    /// The records and the jobs of the current round.
+    round_item_count: u64,
     /// The runs that have arrived since the last step.
     handled_run_count: usize,
     /// Whether a deploy has followed the current round.
@@ -63,6 +65,7 @@ impl LiveQueries {
             queue,
             round_version: None,
             open_round: None,
+            round_item_count: 0,
             handled_run_count: 0,
             has_deployed: false,
             invalidated: Vec::new(),
@@ -252,7 +255,9 @@ impl LiveQueries {
         if std::mem::take(&mut self.has_deployed) {
             self.table.check_watches(self.table.list_watches(), version);
         }
+        self.round_item_count = 0;
         if let Some(previous) = self.round_version.replace(version.clone()) {
+            self.round_item_count = version.seq().0 - previous.seq().0;
             self.table.check_revocations(previous.seq(), version);
         }
         let (start, level) = self.rounds.start_round(now, version.cursor());
@@ -275,6 +280,12 @@ impl LiveQueries {
     }
 
     fn queue_jobs(&mut self, now: Duration, outbox: &mut Outbox) {
+        // A fast job that no round waited for could keep missing the versions of the other fast jobs.
+        if self.open_round.is_none() && self.rounds.find_due_level() == Some(0) {
+            let start = self.rounds.get_current().filter(|start| now < start.started_at + ROUND_INTERVAL);
+            self.open_round = start.map(|start| OpenRound { start, job_count: 0 });
+            self.rounds.set_finished(None);
+        }
         let (mut jobs, open_number) = (Vec::new(), self.open_round.as_ref().map(|open| open.start.number));
         for id in std::iter::from_fn(|| self.rounds.pop_due_evaluation()).take(MAX_ITEMS_PER_STEP) {
             let Some((key, evaluation)) = self.table.get_evaluation(id) else { continue };
@@ -283,6 +294,7 @@ impl LiveQueries {
         if let Some(open) = &mut self.open_round {
             open.job_count += jobs.iter().filter(|(job, _)| job.awaiting_round.is_some()).count();
         }
+        self.round_item_count += jobs.len() as u64;
         if !jobs.is_empty() || self.handled_run_count > 0 {
             self.queue.submit(jobs, std::mem::take(&mut self.handled_run_count), outbox);
         }
@@ -301,7 +313,11 @@ impl LiveQueries {
 
     fn send_due_rounds(&mut self, now: Duration, outbox: &mut Outbox) {
         if self.get_next_send().is_some_and(|send_at| send_at <= now) {
-            (self.open_round, self.next_send_at) = (None, now + SEND_INTERVAL);
+            if self.open_round.take().is_some_and(|open| open.job_count == 0) {
+                self.rounds
+                    .set_finished(Some(self.round_item_count + self.table.count_active_links() as u64));
+            }
+            self.next_send_at = now + SEND_INTERVAL;
             self.has_unsent_changes =
                 self.rounds.get_current().is_some_and(|round| self.table.send_rounds(round, outbox));
         }

@@ -3,6 +3,7 @@
 //! Each evaluation has a *level*, whose period is long enough for its run and doubles from one level to the next. A
 //! round of one level is also a round of every lower level, and a level has at most one round in each period. So
 //! evaluations of any levels are all valid on the versions of the slowest one's rounds, and none waits for another.
+//! Only level 0 has rounds sooner, while they are cheap and all of their jobs have finished.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use curlew_types::Cursor;
 pub(super) const LEVEL_COUNT: usize = 7;
 /// The period of level 0.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_millis(8);
+/// The next round may follow a finished one sooner, after this time for each of that round's records, jobs and links.
+const INTERVAL_PER_ITEM: Duration = Duration::from_micros(200);
 
 pub(super) fn get_period(level: usize) -> Duration {
     ROUND_INTERVAL * (1 << level)
@@ -50,6 +53,8 @@ struct Level {
 #[derive(Default)]
 pub(super) struct Rounds {
     levels: [Level; LEVEL_COUNT],
+    /// Replaces the period of level 0 while the current round is finished.
+    short_period: Option<Duration>,
 }
 
 impl Rounds {
@@ -76,8 +81,16 @@ impl Rounds {
         }
     }
 
+    /// Says that the current round has finished with `item_count` records, jobs and links, or with `None` that it has not.
+    pub fn set_finished(&mut self, item_count: Option<u64>) {
+        let compute_period =
+            |count: u64| (INTERVAL_PER_ITEM * count.try_into().unwrap_or(u32::MAX)).min(ROUND_INTERVAL);
+        self.short_period = item_count.map(compute_period);
+    }
+
     fn get_period_end(&self, level: usize) -> Duration {
-        self.levels[level].last_round.map_or(Duration::ZERO, |round| round.started_at + get_period(level))
+        let period = self.short_period.filter(|_| level == 0).unwrap_or(get_period(level));
+        self.levels[level].last_round.map_or(Duration::ZERO, |round| round.started_at + period)
     }
 
     fn list_waiting_levels(&self) -> impl DoubleEndedIterator<Item = usize> {
@@ -98,6 +111,7 @@ impl Rounds {
             level.last_round = Some(round);
             level.due.extend(std::mem::take(&mut level.waiting));
         }
+        self.short_period = None;
         (round, round_level)
     }
 

@@ -131,6 +131,11 @@ impl WatchTable {
         }
     }
 
+    /// Returns the number of links that get rounds.
+    pub fn count_active_links(&self) -> usize {
+        self.links.values().filter(|output| output.is_active()).count()
+    }
+
     pub fn get_trees(&self) -> TreeSet {
         self.index.get_trees()
     }

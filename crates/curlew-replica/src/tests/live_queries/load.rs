@@ -44,6 +44,45 @@ fn queries_of_any_speeds_keep_a_common_cursor_at_which_a_job_is_in_one_list() {
 }
 
 #[test]
+fn an_idle_node_starts_a_round_at_once_and_a_busy_one_every_8_ms() {
+    let mut node = start_node();
+    let watch = node.watch("ann", "count", json!({}));
+    for id in 1..20 {
+        put_job(&mut node, id, "open", 0);
+        node.run_for(1);
+        assert_eq!(node.get_result(watch), json!(id));
+    }
+    let old_round_count = node.get_gateway().round_seqs.len();
+    for _ in 0..800 {
+        (0..5).for_each(|id| put_job(&mut node, id, "open", 0));
+        node.run_for(1);
+    }
+    assert!((95..110).contains(&(node.get_gateway().round_seqs.len() - old_round_count)));
+}
+
+#[test]
+fn fast_queries_keep_a_common_cursor_between_frequent_rounds() {
+    for durations_ms in [[0, 2, 3], [4, 4, 4], [0, 5, 6]] {
+        let mut node = start_node();
+        let watches = std::array::from_fn::<_, 3, _>(|index| {
+            move_job_for(&mut node, 3);
+            node.start_watch(
+                LINK,
+                "ann",
+                "list",
+                json!({ "owner": "open", "limit": 1 + index, "durationMs": durations_ms[index] }),
+            )
+        });
+        for _ in 0..20 {
+            move_job_for(&mut node, 29);
+            assert!(
+                node.get_version().seq().0 - node.get_gateway().find_common_seq(&watches).unwrap().0 <= 30
+            );
+        }
+    }
+}
+
+#[test]
 fn slow_queries_lag_and_delay_no_other_query() {
     let mut node = start_node();
     let slow_watches = Vec::from_iter((1..=6).map(|limit| {
