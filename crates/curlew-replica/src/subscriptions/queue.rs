@@ -1,8 +1,8 @@
 //! The evaluations that wait for a watch worker, and the versions that they run on.
 //!
-//! A job is in one of three *lanes*, by its last run time. A lane has a time limit, past which its job moves to the
-//! next lane, and it leaves a third of the workers to each faster lane. Within a lane, time is shared by query and then
-//! by caller. So a slow query delays no faster one.
+//! A job is in one of four *lanes*, by its last run time. A lane has a time limit, past which its job moves to the
+//! next lane, and it leaves a quarter of the workers to each faster lane. Within a lane, time is shared by query and then
+//! by caller. So a slow query delays none of a faster lane.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -18,8 +18,8 @@ use super::rounds::{LEVEL_COUNT, RoundStart};
 use crate::{Outbox, Output};
 
 /// The last lane has the limit of every call.
-const LANE_TIME_LIMITS: [Duration; 3] =
-    [Duration::from_millis(10), Duration::from_millis(100), Duration::MAX];
+const LANE_TIME_LIMITS: [Duration; 4] =
+    [Duration::from_millis(10), Duration::from_millis(100), Duration::from_millis(400), Duration::MAX];
 const LANE_COUNT: usize = LANE_TIME_LIMITS.len();
 /// Each lane needs a worker that no slower lane may use.
 pub const MIN_WATCH_WORKER_COUNT: usize = LANE_COUNT;

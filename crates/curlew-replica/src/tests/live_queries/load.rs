@@ -108,6 +108,20 @@ fn slow_queries_lag_and_delay_no_other_query() {
 }
 
 #[test]
+fn queries_near_the_time_limit_leave_a_worker_to_one_of_80_ms() {
+    let mut node = start_node();
+    for limit in 1..=3 {
+        node.start_watch(LINK, "ann", "list", json!({ "owner": "open", "limit": limit, "durationMs": 490 }));
+    }
+    let watch = node.start_watch(LINK, "bob", "list", json!({ "owner": "open", "durationMs": 80 }));
+    move_job_for(&mut node, 3_000);
+    for _ in 0..20 {
+        move_job_for(&mut node, 70);
+        assert!(node.get_version().seq().0 - node.get_gateway().find_common_seq(&[watch]).unwrap().0 <= 220);
+    }
+}
+
+#[test]
 fn a_slow_link_gets_only_the_newest_large_result_and_all_small_ones() {
     let mut node = start_node();
     let [large, small] = ["readText", "readSize"].map(|name| node.watch("ann", name, json!({ "id": 1 })));
