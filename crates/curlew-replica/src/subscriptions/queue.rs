@@ -137,8 +137,9 @@ impl WatchQueue {
         state.unhandled_run_count -= handled_run_count;
         for (job, lane) in jobs {
             let request = &job.key.request;
-            let (share, caller) =
-                (Share::Calls(Arc::clone(&request.name)), request.auth.get_caller().clone());
+            // First runs have one share together, so the watches of a failed node do not delay the reruns here.
+            let share = if job.previous_result.is_some() { Share::Calls(Arc::clone(&request.name)) } else { Share::Joins };
+            let caller = request.auth.get_caller().clone();
             state.lanes[lane].push_back(QueuedJob { job: Arc::downgrade(&job), share, caller });
         }
         if needs_worker && state.find_open_lane().is_some() {

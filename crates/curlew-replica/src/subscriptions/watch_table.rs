@@ -73,7 +73,8 @@ struct EvaluationEntry {
 pub(super) struct WatchTable {
     watchers: BTreeMap<WatchKey, Watcher>,
     entries: HashMap<EvaluationId, Box<EvaluationEntry>>,
-    /// The evaluations that a new watch may join.
+    /// The evaluations that a new watch may join. One that began as shared keeps that key too while it reads its caller,
+    /// so that further identities need not wait for a shared run to find that out.
     ids: HashMap<EvaluationKey, EvaluationId>,
     last_id: EvaluationId,
     index: ReadIndex<EvaluationId>,
@@ -217,9 +218,10 @@ impl WatchTable {
         id
     }
 
-    /// Binds the watch to its identity's own evaluation if there is one, and otherwise to one of `scope`.
+    /// Binds the watch to its identity's own evaluation if the handler is known to read its caller, and otherwise to one of `scope`.
     fn bind_handler(&mut self, key: WatchKey, scope: Scope, rounds: &mut Rounds) {
-        let has_private = self.ids.contains_key(&self.create_key(key, Scope::Private));
+        let is_private = |scope| self.ids.get(&self.create_key(key, scope)).is_some_and(|id| self.entries[id].key.scope == Scope::Private);
+        let has_private = is_private(Scope::Shared) || is_private(Scope::Private);
         let handler = self.join_evaluation(key, if has_private { Scope::Private } else { scope }, rounds);
         let watcher = self.get_watcher(key);
         watcher.handler = Some(handler);
@@ -246,7 +248,6 @@ impl WatchTable {
     /// Returns whether `id` continues as that of the run's identity. It cannot once other identities are bound to it.
     pub fn split_evaluation(&mut self, id: EvaluationId, rounds: &mut Rounds) -> bool {
         let entry = &self.entries[&id];
-        self.ids.remove(&entry.key);
         let (private_key, has_result) =
             (EvaluationKey { scope: Scope::Private, ..entry.key.clone() }, entry.evaluation.has_result());
         let mut moved_keys =
@@ -256,6 +257,7 @@ impl WatchTable {
             self.entries.get_mut(&id).expect("the evaluation exists").key.scope = Scope::Private;
             self.ids.insert(private_key, id);
         } else {
+            self.remove_id(id, Scope::Shared);
             moved_keys = self.list_members(id, |_| true);
         }
         for key in moved_keys {
@@ -276,6 +278,9 @@ impl WatchTable {
         let size_bytes = EVALUATION_OVERHEAD_BYTES
             + self.entries[&id].evaluation.get_size_bytes()
             + reads.get_size_bytes();
+        if self.entries[&id].key.scope == Scope::Private && !reads.get_inputs().is_private {
+ self.remove_id(id, Scope::Shared);
+ }
         self.index.insert(id, reads);
         self.charge_evaluation(id, size_bytes.next_multiple_of(CHARGE_UNIT_BYTES));
     }
@@ -376,6 +381,14 @@ impl WatchTable {
         true
     }
 
+    /// Keeps new watches from finding the evaluation `id` under `scope`.
+    fn remove_id(&mut self, id: EvaluationId, scope: Scope) {
+        let key = EvaluationKey { scope, ..self.entries[&id].key.clone() };
+        if self.ids.get(&key) == Some(&id) {
+            self.ids.remove(&key);
+        }
+    }
+
     fn leave_evaluation(&mut self, key: WatchKey, id: EvaluationId) {
         let entry = self.entries.get_mut(&id).expect("a watch's evaluation exists");
         entry.watches.remove(&key);
@@ -390,9 +403,7 @@ impl WatchTable {
             }
         }
         if entry.watches.is_empty() {
-            if self.ids.get(&entry.key) == Some(&id) {
-                self.ids.remove(&entry.key);
-            }
+            [entry.key.scope, Scope::Shared].into_iter().for_each(|scope| self.remove_id(id, scope));
             self.entries.remove(&id);
             self.index.remove(id);
             self.lagging.remove(&id);
