@@ -138,7 +138,11 @@ impl WatchQueue {
         for (job, lane) in jobs {
             let request = &job.key.request;
             // First runs have one share together, so the watches of a failed node do not delay the reruns here.
-            let share = if job.previous_result.is_some() { Share::Calls(Arc::clone(&request.name)) } else { Share::Joins };
+            let share = if job.previous_result.is_some() {
+                Share::Calls(Arc::clone(&request.name))
+            } else {
+                Share::Joins
+            };
             let caller = request.auth.get_caller().clone();
             state.lanes[lane].push_back(QueuedJob { job: Arc::downgrade(&job), share, caller });
         }

@@ -220,7 +220,11 @@ impl WatchTable {
 
     /// Binds the watch to its identity's own evaluation if the handler is known to read its caller, and otherwise to one of `scope`.
     fn bind_handler(&mut self, key: WatchKey, scope: Scope, rounds: &mut Rounds) {
-        let is_private = |scope| self.ids.get(&self.create_key(key, scope)).is_some_and(|id| self.entries[id].key.scope == Scope::Private);
+        let is_private = |scope| {
+            self.ids
+                .get(&self.create_key(key, scope))
+                .is_some_and(|id| self.entries[id].key.scope == Scope::Private)
+        };
         let has_private = is_private(Scope::Shared) || is_private(Scope::Private);
         let handler = self.join_evaluation(key, if has_private { Scope::Private } else { scope }, rounds);
         let watcher = self.get_watcher(key);
@@ -279,8 +283,8 @@ impl WatchTable {
             + self.entries[&id].evaluation.get_size_bytes()
             + reads.get_size_bytes();
         if self.entries[&id].key.scope == Scope::Private && !reads.get_inputs().is_private {
- self.remove_id(id, Scope::Shared);
- }
+            self.remove_id(id, Scope::Shared);
+        }
         self.index.insert(id, reads);
         self.charge_evaluation(id, size_bytes.next_multiple_of(CHARGE_UNIT_BYTES));
     }
