@@ -53,16 +53,9 @@ export function monitorConnection(
   client: CurlewClient,
   formatLabel: (node: string) => string,
 ): StalenessMonitor {
-  let staleness: Staleness | undefined;
-  const showConnection = () => {
+  // A move to another node reloads every live query, so the monitor reports each change of node too.
+  return new StalenessMonitor(client, (staleness) => {
     if (staleness) showStaleness(staleness);
     else if (client.state.status === "connected") showStatus("connected", formatLabel(client.state.node));
-  };
-  const monitor = new StalenessMonitor(client, (newStaleness) => {
-    staleness = newStaleness;
-    showConnection();
   });
-  // The monitor does not report a move to another node during which the page stays live.
-  client.onStateChange(showConnection);
-  return monitor;
 }
