@@ -1,6 +1,7 @@
 // The console's requests. The token travels only in the Authorization header, or in a WebSocket's `hello`.
 
 import { describeError } from "./dom.js";
+import { getServerUrl } from "./servers.js";
 
 /**
  * @typedef {string | {enum: string[]} | {nullable: Type} | {array: Type} | {object: Field[]}
@@ -65,8 +66,7 @@ async function sendRequest(path, { timeoutMs = REQUEST_TIMEOUT_MS, ...options } 
   const headers = { ...options.headers, Authorization: `Bearer ${getToken()?.replace(/[^!-~]/g, "?")}` };
   const signals = [options.signal, AbortSignal.timeout(timeoutMs)];
   const signal = AbortSignal.any(signals.flatMap((candidate) => candidate ?? []));
-  // The path is relative, so that the console works below a proxy's prefix.
-  return fetch(`../${path}`, { ...options, headers, signal, cache: "no-store" });
+  return fetch(getServerUrl() + path, { ...options, headers, signal, cache: "no-store" });
 }
 
 /** Returns a successful response. A refused token signs the user out. @type {typeof sendRequest} */

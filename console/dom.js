@@ -70,9 +70,20 @@ export function createField(label, control) {
   return createElement("label", {}, createElement("span", {}, label), control);
 }
 
+/** Replaces the options of `select`, and keeps its selection if `values` has it. @param {HTMLSelectElement} select @param {string[]} values */
+export function setOptions(select, values) {
+  select.replaceChildren(...values.map((value) => new Option(value, value, false, value === select.value)));
+  return select;
+}
+
 /** @param {string[]} values */
 export function createSelect(values) {
-  return createElement("select", {}, ...values.map((value) => new Option(value, value)));
+  return setOptions(createElement("select"), values);
+}
+
+/** @param {string} name @param {string} serverUrl */
+export function createConsoleLink(name, serverUrl) {
+  return createElement("a", { href: `${serverUrl}console/`, title: `The console of ${name}` }, name);
 }
 
 /** @param {string} title @param {Child[]} children */
@@ -121,7 +132,10 @@ export function wrapTableBody(headings, body) {
 /** @param {string[]} headings @param {Child[][]} rows @param {string} emptyText */
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createHint(emptyText);
-  return wrapTableBody(headings, createElement("tbody", {}, ...rows.map(createRow)));
+  const body = createElement("tbody", {}, ...rows.map(createRow));
+  // A narrow layout shows each cell's heading beside it.
+  for (const cell of body.querySelectorAll("td")) cell.dataset.heading = headings[cell.cellIndex];
+  return wrapTableBody(headings, body);
 }
 
 /** Waits for `delayMs`, or until `signal` aborts. @param {number} delayMs @param {AbortSignal} [signal] */

@@ -1,14 +1,16 @@
-// Polls the status of the process that serves the page, and says above every view since when it is not live.
+// Polls the status of the process that the console uses, and says above every view since when it is not live.
 
 import { fetchChecked, getClaims, getToken, reportRefusedToken } from "./api.js";
-import { describeError, getElement, sleep } from "./dom.js";
+import { createConsoleLink, createElement, describeError, getElement, sleep } from "./dom.js";
 import { formatTime } from "./format.js";
+import { getServerUrl, listOtherMembers, updateServer, usesPageServer } from "./servers.js";
 
 /**
  * @typedef {{name: string, peerAddress: string, voter: boolean, lost: boolean, role: string | null,
  *   appliedSeq: number | null, ready: boolean}} Member
  * @typedef {{name: string, role: string, leader: string | null, term: number, appliedSeq: number,
- *   ready: boolean, detail: string | null, members: Member[]}} Status
+ *   ready: boolean, detail: string | null, members: Member[], epoch: string,
+ *   clientUrls?: Record<string, string>}} Status
  * @typedef {{status: Status | null, isLive: boolean, hasRecovered: boolean}} Health
  *   `status` is null if the process did not answer.
  */
@@ -48,37 +50,52 @@ async function checkToken(signal) {
   });
 }
 
+/** Fills the banner `id`, or hides it if `children` is empty. @param {string} id @param {import("./dom.js").Child[]} children */
+function showBanner(id, children) {
+  const [banner, content] = [getElement(id), createElement("span", {}, ...children)];
+  // Replacing equal text would make a screen reader repeat the alert.
+  if (banner.textContent !== content.textContent) banner.replaceChildren(content);
+  banner.hidden = children.length === 0;
+}
+
+function createOtherConsoleLinks() {
+  const links = listOtherMembers().flatMap(([name, url]) => [" ", createConsoleLink(name, url)]);
+  return links.length === 0 ? [] : [" Other consoles:", ...links];
+}
+
 /** @param {AbortSignal} signal */
 export async function pollHealth(signal) {
-  const banner = getElement("staleness");
-  /** @param {string} text */
-  const showBanner = (text) => {
-    // Replacing equal text would make a screen reader repeat the alert.
-    if (banner.textContent !== text) banner.textContent = text;
-    banner.hidden = text === "";
-    document.body.classList.toggle("stale", text !== "");
-  };
   signal.addEventListener("abort", () => {
     lastHealth = undefined;
-    showBanner("");
+    showBanner("staleness", []);
+    showBanner("failover", []);
   });
   let lastLiveMs = Date.now();
   while (!signal.aborted) {
     /** @type {Status | null} */
     let status = null;
     let reason = "";
+    const [{ host }, hasMoved] = [new URL(getServerUrl()), !usesPageServer()];
     checkToken(signal);
     try {
       const response = await fetchChecked("v1/status", { signal, timeoutMs: POLL_TIMEOUT_MS });
       status = /** @type {Status} */ (await response.json());
       if (!status.ready) reason = describeUnreadyStatus(status);
     } catch (error) {
-      reason = `${location.host} does not answer (${describeError(error)}). Another node's console may.`;
+      reason = `${host} does not answer (${describeError(error)}).`;
     }
     if (signal.aborted) return;
     const isLive = reason === "";
     if (isLive) lastLiveMs = Date.now();
-    showBanner(isLive ? "" : `Not live since ${formatTime(lastLiveMs)}: ${reason}`);
+    updateServer(status);
+    showBanner(
+      "staleness",
+      isLive ? [] : [`Not live since ${formatTime(lastLiveMs)}: ${reason}`, ...createOtherConsoleLinks()],
+    );
+    showBanner(
+      "failover",
+      status && hasMoved ? [`This page uses ${status.name} until ${location.host} is ready again.`] : [],
+    );
     lastHealth = { status, isLive, hasRecovered: isLive && lastHealth?.isLive === false };
     for (const listener of [...listeners]) listener(lastHealth);
     await sleep(POLL_INTERVAL_MS, signal);

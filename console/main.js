@@ -22,7 +22,13 @@ import { showRooms } from "./rooms.js";
 import { showTables } from "./tables.js";
 import { showTasks } from "./tasks.js";
 
-/** Each resolves once its view has loaded. @type {Record<string, (view: HTMLElement, signal: AbortSignal) => Promise<void>>} */
+/** @typedef {{element: HTMLElement, controller: AbortController, refresh?: () => unknown}} OpenView */
+
+/**
+ * Each resolves once its view has loaded. A view that has a user's input resolves with a function that refreshes it. Such a
+ * view keeps running while another is shown, until the token changes.
+ * @type {Record<string, (view: HTMLElement, signal: AbortSignal) => Promise<(() => unknown) | void>>}
+ */
 const VIEWS = {
   Overview: showOverview,
   Tables: showTables,
@@ -33,8 +39,8 @@ const VIEWS = {
 const TOKEN_FRAGMENT = "#token=";
 const RETRY_DELAY_MS = 1_000;
 
-/** Ends the current view's requests and timers. */
-let currentView = new AbortController();
+/** By name. `controller` ends a view's requests and timers. @type {Map<string, OpenView>} */
+const openViews = new Map();
 /** Ends the status polls, which run while there is a token. @type {AbortController | undefined} */
 let healthPoll;
 
@@ -52,27 +58,47 @@ function createSignInPanel() {
   return panel;
 }
 
+/** @param {(view: OpenView) => boolean} shouldClose */
+function closeViews(shouldClose) {
+  for (const [name, view] of openViews) {
+    if (!shouldClose(view)) continue;
+    view.controller.abort();
+    openViews.delete(name);
+  }
+}
+
+/** Discards all that the previous token has read. @param {string | null} token */
+function replaceToken(token) {
+  setToken(token);
+  hideCalls();
+  closeViews(() => true);
+}
+
 /** @param {unknown} [reason] */
 function signOut(reason) {
-  setToken(null);
+  replaceToken(null);
   healthPoll?.abort();
   healthPoll = undefined;
-  hideCalls();
   showPage();
   showNotice(reason);
 }
 
-/** Shows the view `name`, and retries until it has loaded. @param {string} name @param {HTMLElement} view @param {AbortSignal} signal */
-async function loadView(name, view, signal) {
-  const hint = createHint("Loading…");
-  view.before(hint);
+/** Shows the view `name`, and retries until it has loaded. @param {string} name */
+async function loadView(name) {
+  const [hint, view] = [createHint("Loading…"), createElement("div", { className: "view" })];
+  /** @type {OpenView} */
+  const openView = { element: view, controller: new AbortController() };
+  const { signal } = openView.controller;
+  openViews.set(name, openView);
+  getElement("view").replaceChildren(hint, view);
   while (!signal.aborted) {
     const attempt = new AbortController();
     try {
       // This needs no majority, so an admin can see the members during an outage.
       await fetchChecked("console/session", { signal });
       revealCalls();
-      await VIEWS[name]?.(view, AbortSignal.any([signal, attempt.signal]));
+      const refresh = await VIEWS[name]?.(view, AbortSignal.any([signal, attempt.signal]));
+      if (refresh) openView.refresh = refresh;
       return hint.remove();
     } catch (error) {
       attempt.abort();
@@ -86,18 +112,16 @@ async function loadView(name, view, signal) {
 async function showPage() {
   // A browser never sends a fragment. It is removed so that a copied URL holds no token.
   if (location.hash.startsWith(TOKEN_FRAGMENT)) {
-    hideCalls();
-    setToken(location.hash.slice(TOKEN_FRAGMENT.length));
+    replaceToken(location.hash.slice(TOKEN_FRAGMENT.length));
     history.replaceState(null, "", location.pathname);
   }
-  currentView.abort();
-  currentView = new AbortController();
-  const { signal } = currentView;
-  const view = createElement("div", { className: "view" });
-  getElement("view").replaceChildren(view);
+  closeViews(({ refresh }) => refresh === undefined);
   getElement("navigation").replaceChildren();
   getElement("sign-out").hidden = getToken() === null;
-  if (getToken() === null) return view.append(createSignInPanel());
+  if (getToken() === null)
+    return getElement("view").replaceChildren(
+      createElement("div", { className: "view" }, createSignInPanel()),
+    );
 
   if (healthPoll === undefined) {
     healthPoll = new AbortController();
@@ -108,7 +132,10 @@ async function showPage() {
   const createLink = (/** @type {string} */ name) =>
     createElement("a", { href: toFragment(name), ariaCurrent: String(name === current) }, name);
   getElement("navigation").append(...Object.keys(VIEWS).map(createLink));
-  await loadView(current, view, signal);
+  const openView = openViews.get(current);
+  if (openView === undefined) return loadView(current);
+  getElement("view").replaceChildren(openView.element);
+  await openView.refresh?.();
 }
 
 // The second click of a double click may land on another row's button, so only the pager accepts it.

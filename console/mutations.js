@@ -1,7 +1,7 @@
 // Sends every call that may be a mutation, and shows the outcomes below every view.
 //
-// A call keeps its idempotency key until its outcome is known, across other calls, views and reloads. Sending the same
-// call again meanwhile is therefore a retry, which cannot commit it twice.
+// A call keeps its idempotency key until its outcome is known, across other calls, views and reloads. Resending it
+// meanwhile therefore cannot commit it twice.
 
 import { createIdempotencyKey, getClaims, parseJson, sendCall } from "./api.js";
 import { createBadge, createButton, createElement, createValue, getElement, sleep } from "./dom.js";
@@ -76,24 +76,32 @@ async function sendAttempt(call, isRetry) {
     if (!call.isQuery || isRetry) lastResolved = { call, answer };
   } else attemptErrors.set(call.key, answer.error?.message ?? "");
   showCalls();
-  if (isResolved) dispatchEvent(new Event("mutationresolved"));
+  if (isResolved) dispatchEvent(new CustomEvent("mutationresolved", { detail: { call, answer } }));
   return isResolved || !answer.error ? answer : { ...answer, error: { ...answer.error, outcome: "unknown" } };
 }
 
-/** Runs a call, or retries the same call if its outcome is unknown. @param {string} name @param {string} argsText */
-export function runMutation(name, argsText, isQuery = false) {
-  const calls = readUnresolvedCalls();
-  const normalized = normalizeArguments(argsText);
-  const earlier = calls.find(
-    (call) => call.name === name && normalizeArguments(call.argsText) === normalized,
-  );
-  const obstacle = earlier && findRetryObstacle(earlier);
+/** @param {Call} call @param {boolean} isRetry */
+function startAttempt(call, isRetry) {
+  const answer = pendingAnswers.get(call.key) ?? sendAttempt(call, isRetry);
+  pendingAnswers.set(call.key, answer);
+  showCalls();
+  return { call, answer };
+}
+
+/** @param {Call} call */
+function resendCall(call) {
+  const obstacle = findRetryObstacle(call);
   if (obstacle) {
     throw new Error(
       `The same call may have committed, and ${obstacle}. Check its effects, and dismiss it below to run it again.`,
     );
   }
-  const call = earlier ?? {
+  return startAttempt(call, true);
+}
+
+/** Sends a call with a new idempotency key. @param {string} name @param {string} argsText */
+export function startNewCall(name, argsText, isQuery = false) {
+  const call = {
     name,
     argsText,
     key: createIdempotencyKey(),
@@ -101,11 +109,17 @@ export function runMutation(name, argsText, isQuery = false) {
     firstSentMs: Date.now(),
     isQuery,
   };
-  if (!earlier) sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...calls, call]));
-  const answer = pendingAnswers.get(call.key) ?? sendAttempt(call, earlier !== undefined);
-  pendingAnswers.set(call.key, answer);
-  showCalls();
-  return answer;
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...readUnresolvedCalls(), call]));
+  return startAttempt(call, false);
+}
+
+/** Sends a new call, or resends an equal one whose outcome is unknown. @param {string} name @param {string} argsText @param {boolean} isQuery */
+export function startOrResendCall(name, argsText, isQuery) {
+  const normalized = normalizeArguments(argsText);
+  const earlier = readUnresolvedCalls().find(
+    (call) => call.name === name && normalizeArguments(call.argsText) === normalized,
+  );
+  return earlier ? resendCall(earlier) : startNewCall(name, argsText, isQuery);
 }
 
 /** Disables `control` during `action`, and afterwards for as long as a double click lasts. @param {{disabled: boolean}} control @param {() => unknown} action */
@@ -139,7 +153,6 @@ function createCallItem(call, badge, text, ...buttons) {
 /** @param {Call} call @param {HTMLFieldSetElement} fieldset */
 function createUnresolvedItem(call, fieldset) {
   if (pendingAnswers.has(call.key)) return createCallItem(call, createBadge("pending", "warning"), "");
-  const resendCall = () => runExclusively(fieldset, () => runMutation(call.name, call.argsText));
   const dismissCall = () =>
     runExclusively(fieldset, () => {
       removeUnresolvedCall(call);
@@ -150,7 +163,8 @@ function createUnresolvedItem(call, fieldset) {
   if (!isOwnCall(call)) return createCallItem(call, badge, risk, dismissButton);
   const error = attemptErrors.get(call.key);
   const text = `${risk} Resending it cannot commit it twice.${error ? ` The last attempt: ${error}` : ""}`;
-  return createCallItem(call, badge, text, createButton("Resend", resendCall), dismissButton);
+  const resendButton = createButton("Resend", () => runExclusively(fieldset, () => resendCall(call).answer));
+  return createCallItem(call, badge, text, resendButton, dismissButton);
 }
 
 /** Shows the calls, now that a node has accepted the token. */
@@ -175,7 +189,10 @@ function showCalls() {
   if (isTokenAccepted && lastResolved && isOwnCall(lastResolved.call)) {
     const { call, answer } = lastResolved;
     const text = answer.error?.message ?? `It ${call.isQuery ? "ran" : "committed"} at seq ${answer.seq}.`;
-    items.push(createCallItem(call, createOutcomeBadge(answer), text));
+    const item = createCallItem(call, createOutcomeBadge(answer), text);
+    if ((answer.result ?? null) !== null)
+      item.append(createElement("div", { className: "call-result" }, "Result:", createValue(answer.result)));
+    items.push(item);
   }
   fieldset.replaceChildren(createElement("ul", {}, ...items));
   fieldset.hidden = items.length === 0;

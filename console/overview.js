@@ -2,10 +2,19 @@
 
 import { fetchChecked } from "./api.js";
 import { Chart } from "./chart.js";
-import { createBadge, createElement, createHint, createPanel, createTable, describeError } from "./dom.js";
+import {
+  createBadge,
+  createConsoleLink,
+  createElement,
+  createHint,
+  createPanel,
+  createTable,
+  describeError,
+} from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
 import { addHealthListener, getHealth, POLL_TIMEOUT_MS } from "./health.js";
 import { Interval, Scrape } from "./metrics.js";
+import { listOtherMembers } from "./servers.js";
 
 /** @typedef {import("./health.js").Status} Status */
 
@@ -88,11 +97,17 @@ function createTiles(status, scrape) {
   );
 }
 
+/** @param {string} name */
+function createMemberName(name) {
+  const url = new Map(listOtherMembers()).get(name);
+  return url === undefined ? name : createConsoleLink(name, url);
+}
+
 /** @param {Status} status @param {Scrape} scrape */
 function createMemberTable(status, scrape) {
   const lags = scrape.computeSums("curlew_member_lag_records", "member");
   const rows = status.members.map((member) => [
-    member.name,
+    createMemberName(member.name),
     member.role === "leader" ? createElement("b", {}, "leader") : (member.role ?? "–"),
     member.role === null
       ? createBadge(member.lost ? "lost" : "unreachable", "bad")
@@ -113,7 +128,7 @@ function createMemberTable(status, scrape) {
 /** Lists the members of an old status, of which only the names and addresses still hold. @param {Status | undefined} status */
 function createUnknownMemberTable(status) {
   const rows = (status?.members ?? []).map((member) => [
-    member.name,
+    createMemberName(member.name),
     createBadge("unknown", "warning"),
     member.peerAddress,
   ]);

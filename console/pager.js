@@ -4,7 +4,7 @@ import { createButton, createElement, runAction } from "./dom.js";
 import { formatTime } from "./format.js";
 import { addHealthListener } from "./health.js";
 
-/** @typedef {(after: string | null) => Promise<{content: Node, next: string | null}>} PageLoader */
+/** @typedef {(after: string | null) => Promise<{content: Node, isEmpty: boolean, next: string | null}>} PageLoader */
 
 export class Pager {
   #content = createElement("div");
@@ -25,9 +25,9 @@ export class Pager {
     createElement("div", { className: "pager" }, this.#previousButton, this.#label, this.#nextButton),
   );
 
-  /** Reloads the page after an outage or a mutation, until `signal` aborts. @param {AbortSignal} signal */
+  /** Reloads a visible page after an outage or a mutation, until `signal` aborts. @param {AbortSignal} signal */
   constructor(signal) {
-    const reload = () => runAction(() => this.reloadPage());
+    const reload = () => this.element.isConnected && runAction(() => this.reloadPage());
     addHealthListener(({ hasRecovered }) => hasRecovered && reload(), signal);
     addEventListener("mutationresolved", reload, { signal });
   }
@@ -46,15 +46,16 @@ export class Pager {
     return this.#showPage(this.#cursors);
   }
 
-  /** @param {(string | null)[]} cursors */
-  async #showPage(cursors) {
+  /** @param {(string | null)[]} cursors @param {boolean} isLast Whether all later pages are empty. @returns {Promise<void>} */
+  async #showPage(cursors, isLast = false) {
     const requestNumber = ++this.#requestCount;
     const page = await this.#loadPage?.(cursors.at(-1) ?? null);
     if (page === undefined || requestNumber !== this.#requestCount) return;
-    [this.#cursors, this.#next] = [cursors, page.next];
+    if (page.isEmpty && cursors.length > 1) return this.#showPage(cursors.slice(0, -1), true);
+    [this.#cursors, this.#next] = [cursors, isLast ? null : page.next];
     this.#content.replaceChildren(page.content);
     this.#label.textContent = `Page ${cursors.length}, as read at ${formatTime(Date.now())}`;
     this.#previousButton.disabled = cursors.length === 1;
-    this.#nextButton.disabled = page.next === null;
+    this.#nextButton.disabled = this.#next === null;
   }
 }

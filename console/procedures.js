@@ -9,17 +9,31 @@ import {
   createPanel,
   createSelect,
   createSubmitButton,
+  setOptions,
 } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
-import { createOutcomeBadge, runExclusively, runMutation } from "./mutations.js";
+import { createOutcomeBadge, runExclusively, startOrResendCall } from "./mutations.js";
 import { createExample, formatType } from "./schema.js";
+
+/**
+ * @param {import("./mutations.js").Call} call @param {import("./api.js").Answer} answer
+ * @param {string} origin How the answer arrived, such as "in 3 ms".
+ */
+function createResult(call, answer, origin) {
+  const { status, result, error, seq } = answer;
+  const summary = ` ${status === null ? "No response" : `Status ${status}`} ${origin}`;
+  return [
+    createElement("p", {}, createOutcomeBadge(answer), summary, seq === undefined ? "" : `, at seq ${seq}`),
+    createHint(`${call.name}, first sent at ${formatTime(call.firstSentMs)}`),
+    createElement("pre", {}, JSON.stringify(error ?? result ?? null, null, 2)),
+  ];
+}
 
 /** @param {HTMLElement} view @param {AbortSignal} signal */
 export async function showProcedures(view, signal) {
-  const { procedures, paused } = await fetchDescription(signal);
-  if (procedures.length === 0) return view.append(createHint("The application has no procedures."));
-  const select = createSelect(procedures.map(({ name }) => name).sort());
-  for (const option of select.options) if (paused.includes(option.value)) option.text += " (paused)";
+  /** @type {import("./api.js").Procedure[]} */
+  let procedures = [];
+  const select = createSelect([]);
   const signature = createElement("code");
   const input = createElement("textarea", { rows: 12, spellcheck: false });
   const button = createSubmitButton("");
@@ -29,40 +43,51 @@ export async function showProcedures(view, signal) {
     createHint("The call runs with your token, as an admin."),
   );
 
-  select.onchange = () => {
-    for (const { kind, args } of procedures.filter(({ name }) => name === select.value)) {
-      signature.textContent = formatType(args);
-      input.value = JSON.stringify(createExample(args), null, 2);
-      button.textContent = `Run ${kind}`;
-    }
+  const findProcedure = () => procedures.find(({ name }) => name === select.value);
+  /** @param {boolean} resetsArguments */
+  const showProcedure = (resetsArguments) => {
+    const procedure = findProcedure();
+    if (procedure === undefined) return;
+    signature.textContent = formatType(procedure.args);
+    if (resetsArguments) input.value = JSON.stringify(createExample(procedure.args), null, 2);
+    button.textContent = `Run ${procedure.kind}`;
   };
-  select.dispatchEvent(new Event("change"));
+  select.onchange = () => showProcedure(true);
+  const loadProcedures = async () => {
+    const description = await fetchDescription(signal);
+    const previousName = select.value;
+    procedures = description.procedures;
+    setOptions(select, procedures.map(({ name }) => name).sort());
+    for (const option of select.options)
+      if (description.paused.includes(option.value)) option.text += " (paused)";
+    showProcedure(select.value !== previousName);
+  };
+  await loadProcedures();
+  if (procedures.length === 0) return view.append(createHint("The application has no procedures."));
 
+  /** The idempotency key of the call whose answer is shown. */
+  let shownKey = "";
   const runProcedure = async () => {
-    const name = select.value;
-    const isQuery = procedures.some((procedure) => procedure.name === name && procedure.kind === "query");
     const startedMs = performance.now();
-    const pendingAnswer = runMutation(name, input.value, isQuery);
-    output.replaceChildren(createHint(`Running ${name}…`));
+    const { call, answer: pendingAnswer } = startOrResendCall(
+      select.value,
+      input.value,
+      findProcedure()?.kind === "query",
+    );
+    shownKey = "";
+    output.replaceChildren(createHint(`Running ${call.name}…`));
     const answer = await pendingAnswer;
-    const { status, result, error, seq } = answer;
-    const duration = formatDuration((performance.now() - startedMs) / 1000);
-    const summary = `${status === null ? "No response" : `Status ${status}`} in ${duration}`;
+    shownKey = call.key;
     output.replaceChildren(
-      createElement(
-        "p",
-        {},
-        createOutcomeBadge(answer),
-        ` ${summary}${seq === undefined ? "" : `, at seq ${seq}`}`,
-      ),
-      createHint(`${name}, at ${formatTime(Date.now())}`),
-      createElement("pre", {}, JSON.stringify(error ?? result ?? null, null, 2)),
+      ...createResult(call, answer, `in ${formatDuration((performance.now() - startedMs) / 1000)}`),
     );
   };
-  // Resend resolves a call without this form, which would otherwise keep showing it as unknown.
-  const clearResult = () =>
-    output.querySelector(".warning") && output.replaceChildren(createHint("See the outcome below."));
-  addEventListener("mutationresolved", clearResult, { signal });
+  /** @param {Event} event */
+  const showResentResult = (event) => {
+    const { call, answer } = /** @type {CustomEvent} */ (event).detail;
+    if (call.key === shownKey) output.replaceChildren(...createResult(call, answer, "after a resend"));
+  };
+  addEventListener("mutationresolved", showResentResult, { signal });
   const form = createForm(
     () => runExclusively(button, runProcedure),
     createField("Procedure", select),
@@ -79,4 +104,5 @@ export async function showProcedures(view, signal) {
       createPanel("Result", output),
     ),
   );
+  return loadProcedures;
 }

@@ -17,6 +17,7 @@ import {
 } from "./dom.js";
 import { formatTime } from "./format.js";
 import { addHealthListener } from "./health.js";
+import { getServerUrl } from "./servers.js";
 
 const MAX_ROW_COUNT = 200;
 const RENDER_INTERVAL_MS = 100;
@@ -27,6 +28,12 @@ const PING_INTERVAL_MS = 1_000;
 const MAX_ANSWER_DELAY_MS = 1_500;
 /** The refusals of a join that a later attempt can pass. */
 const TRANSIENT_CODES = ["overloaded", "unavailable"];
+/** A string key may be any text, so the cluster accepts these likely mistakes. @type {[RegExp, string][]} */
+const ADDRESS_WARNINGS = [
+  [/[,;]|\S\s+\S+:/, "This is one address. To join several rooms, put each on its own line."],
+  [/:\s|\s$|(?! )[\p{C}\p{Z}]/u, "Its key includes a space or an invisible character."],
+  [/\*|:KEY$/, "Its key is taken literally: an address has no wildcards."],
+];
 
 /**
  * @typedef {{code: string, message: string}} Refusal
@@ -42,7 +49,8 @@ const TRANSIENT_CODES = ["overloaded", "unavailable"];
  * @param {object} request @param {AbortSignal} signal @param {(frame: Frame) => void} handleFrame
  */
 function readFrames(request, signal, handleFrame) {
-  const socket = new WebSocket(new URL("../v1/ws", location.href).href.replace(/^http/, "ws"));
+  const serverUrl = getServerUrl();
+  const socket = new WebSocket(`${serverUrl.replace(/^http/, "ws")}v1/ws`);
   const attempt = new AbortController();
   let [lastSentMs, lastReceivedMs] = [performance.now(), performance.now()];
   /** @param {object} frame */
@@ -69,7 +77,8 @@ function readFrames(request, signal, handleFrame) {
   return new Promise((resolve, reject) => {
     signal.addEventListener("abort", resolve, { signal: attempt.signal });
     addHealthListener(({ isLive }) => {
-      if (!isLive || performance.now() - lastReceivedMs > 2 * HEARTBEAT_INTERVAL_MS) resolve(undefined);
+      const isSilent = performance.now() - lastReceivedMs > 2 * HEARTBEAT_INTERVAL_MS;
+      if (!isLive || isSilent || serverUrl !== getServerUrl()) resolve(undefined);
       else if (isOverdue(unansweredPingIds[0])) handleFrame({ heartbeat: { behind: true } });
       sendPingIfDue();
     }, attempt.signal);
@@ -140,10 +149,28 @@ function listRowBuilders({ events, gap, left }) {
   );
 }
 
+/** Shows `address` in quotes, with invisible characters escaped. @param {string} address */
+function createJoinedItem(address) {
+  const text = JSON.stringify(address).replace(
+    /(?! )[\p{C}\p{Z}]/gu,
+    (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`,
+  );
+  const warning = ADDRESS_WARNINGS.find(([pattern]) => pattern.test(address))?.[1];
+  const item = createElement("li", {}, "Joined ", createElement("code", {}, text));
+  if (warning) item.append(" ", createElement("span", { className: "warning" }, warning));
+  return item;
+}
+
 /** @param {HTMLElement} view @param {AbortSignal} signal */
 export async function showRooms(view, signal) {
-  const { rooms } = await fetchDescription(signal);
-  const addresses = rooms.map((room) => room.addressName + (room.hasKey ? ":KEY" : ""));
+  const hint = createHint("");
+  const loadRoomNames = async () => {
+    const { rooms } = await fetchDescription(signal);
+    const addresses = rooms.map((room) => room.addressName + (room.hasKey ? ":KEY" : ""));
+    hint.textContent = `Rooms: ${addresses.join(", ") || "none"}. The latest ${MAX_ROW_COUNT} events are shown, newest first.`;
+  };
+  await loadRoomNames();
+  const joinedList = createElement("ul", { id: "joined-rooms" });
   const input = createElement("textarea", {
     required: true,
     rows: 2,
@@ -158,11 +185,13 @@ export async function showRooms(view, signal) {
   let unrendered = [];
 
   const startTail = async () => {
+    const addresses = [...new Set(input.value.split("\n").filter((line) => line.trim() !== ""))];
+    if (addresses.length === 0) throw new Error("Enter at least one room address.");
     tail.abort();
     const current = new AbortController();
     [tail, unrendered] = [current, []];
     body.replaceChildren();
-    const joined = input.value.split("\n").filter(Boolean);
+    joinedList.replaceChildren();
     /** @type {string[]} */
     const leftRooms = [];
     let lastLiveMs = Date.now();
@@ -172,12 +201,16 @@ export async function showRooms(view, signal) {
     state.replaceChildren(createBadge("connecting", "warning"));
     let isJoined = false;
     let isBehind = false;
-    await followRooms(joined, AbortSignal.any([signal, current.signal]), (frame) => {
+    await followRooms(addresses, AbortSignal.any([signal, current.signal]), (frame) => {
       isJoined = frame !== null && (isJoined || frame.joined !== undefined);
       if (frame === null) return tail === current && showNotLive("reconnecting");
       unrendered.push(...listRowBuilders(frame));
       unrendered.splice(0, unrendered.length - MAX_ROW_COUNT);
       if (frame.left) leftRooms.push(frame.left.room);
+      if (frame.joined || frame.left)
+        joinedList.replaceChildren(
+          ...addresses.filter((address) => !leftRooms.includes(address)).map(createJoinedItem),
+        );
       if (frame.heartbeat) isBehind = frame.heartbeat.behind === true;
       if (isBehind) return showNotLive("catching up");
       if (!isJoined) return;
@@ -188,7 +221,11 @@ export async function showRooms(view, signal) {
           ? createBadge("live", "good")
           : createBadge(`not live in ${leftRooms.join(", ")}`, "warning"),
       );
-    }).finally(() => tail === current && showNotLive("stopped"));
+    }).finally(() => {
+      if (tail !== current) return;
+      showNotLive("stopped");
+      joinedList.replaceChildren();
+    });
   };
   const form = createForm(
     startTail,
@@ -197,10 +234,9 @@ export async function showRooms(view, signal) {
     createButton("Stop", () => tail.abort()),
     state,
   );
-  const hint = createHint(
-    `Rooms: ${addresses.join(", ") || "none"}. The latest ${MAX_ROW_COUNT} events are shown, newest first.`,
+  view.append(
+    createPanel("Room tail", form, joinedList, hint, wrapTableBody(["Seq", "Room", "Event", "Data"], body)),
   );
-  view.append(createPanel("Room tail", form, hint, wrapTableBody(["Seq", "Room", "Event", "Data"], body)));
   const renderTimer = setInterval(() => {
     body.prepend(
       ...unrendered
@@ -211,4 +247,5 @@ export async function showRooms(view, signal) {
     while (body.rows.length > MAX_ROW_COUNT) body.deleteRow(-1);
   }, RENDER_INTERVAL_MS);
   signal.addEventListener("abort", () => clearInterval(renderTimer));
+  return loadRoomNames;
 }

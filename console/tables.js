@@ -64,12 +64,12 @@ function showTable(container, table, signal, reloadTables, onRedeclared) {
       const current = (await reloadTables()).find(({ name }) => name === table.name);
       if (current && describeDeclaration(current) !== describeDeclaration(table)) {
         onRedeclared(current);
-        return { content: createHint("The table has changed."), next: null };
+        return { content: createHint("The table has changed."), isEmpty: false, next: null };
       }
       const { rows, next } = await pendingPage;
       const names = table.fields.map((field) => field.name);
       const cells = rows.map((row) => names.map((name) => createValue(row[name] ?? null)));
-      return { content: createTable(names, cells, "No rows."), next };
+      return { content: createTable(names, cells, "No rows."), isEmpty: rows.length === 0, next };
     });
   };
   const selectIndex = () => {
@@ -101,7 +101,8 @@ function showTable(container, table, signal, reloadTables, onRedeclared) {
     createSubmitButton("Load"),
   );
   container.replaceChildren(createPanel(table.name, form, pager.element));
-  return selectIndex();
+  runAction(selectIndex);
+  return pager;
 }
 
 /** @param {HTMLElement} view @param {AbortSignal} signal */
@@ -110,6 +111,8 @@ export async function showTables(view, signal) {
   if (tables.length === 0) return view.append(createHint("The application has no tables."));
   const container = createElement("div");
   const list = createElement("div", { className: "list" });
+  /** @type {Pager | undefined} */
+  let pager;
   let selectedName = "";
   let selection = new AbortController();
   /** @param {import("./api.js").Table[]} currentTables */
@@ -127,18 +130,19 @@ export async function showTables(view, signal) {
     if (!isUnchanged) list.replaceChildren(...buttons);
     return currentTables;
   };
-  /** @param {import("./api.js").Table} table @param {import("./api.js").Table[]} currentTables @returns {Promise<void>} */
+  /** @param {import("./api.js").Table} table @param {import("./api.js").Table[]} currentTables */
   const selectTable = (table, currentTables) => {
     selection.abort();
     [selectedName, selection] = [table.name, new AbortController()];
     const tableSignal = AbortSignal.any([signal, selection.signal]);
     showList(currentTables);
     const reloadTables = async () => showList((await fetchDescription(tableSignal)).tables);
-    return showTable(container, table, tableSignal, reloadTables, (redeclared) => {
-      runAction(() => selectTable(redeclared, currentTables));
+    pager = showTable(container, table, tableSignal, reloadTables, (redeclared) => {
+      selectTable(redeclared, currentTables);
       showNotice(`A deploy has changed ${table.name}, so its index and filter were reset.`);
     });
   };
   view.append(createElement("div", { className: "split" }, createPanel("Tables", list), container));
-  runAction(() => tables[0] && selectTable(tables[0], tables));
+  if (tables[0]) selectTable(tables[0], tables);
+  return () => pager?.reloadPage();
 }

@@ -13,9 +13,10 @@ import {
   createTable,
   createValue,
   runAction,
+  setOptions,
 } from "./dom.js";
 import { formatTime } from "./format.js";
-import { runExclusively, runMutation } from "./mutations.js";
+import { runExclusively, startNewCall } from "./mutations.js";
 import { Pager } from "./pager.js";
 
 /**
@@ -55,11 +56,12 @@ export async function showTasks(view, signal) {
   const nameSelect = createSelect([ANY_NAME, ...(await fetchDescription(signal)).tasks]);
   const prefixInput = createElement("input");
   const pager = new Pager(signal);
-  const fieldset = createElement("fieldset", {}, pager.element);
+  const fieldset = createElement("fieldset", { className: "tasks" }, pager.element);
   /** The rows move when the page reloads, so all buttons are disabled until then. @param {string} procedure @param {Task} task */
   const runTaskMutation = (procedure, { id, fingerprint }) =>
     runExclusively(fieldset, async () => {
-      const { error } = await runMutation(procedure, JSON.stringify({ id, fingerprint }));
+      // Equal arguments can mean a later failure, so a click never resends. The task's state guards against a repeat.
+      const { error } = await startNewCall(procedure, JSON.stringify({ id, fingerprint })).answer;
       if (error?.outcome !== "unknown") await pager.reloadPage();
     });
   const loadTasks = () => {
@@ -84,7 +86,11 @@ export async function showTasks(view, signal) {
       } while (next !== null && tasks.length < PAGE_TASK_COUNT);
       const { paused } = await fetchDescription(signal);
       const rows = tasks.map((task) => createCells(task, paused.includes(task.name), runTaskMutation));
-      return { content: createTable(HEADINGS, rows, `No ${args.state} tasks.`), next };
+      return {
+        content: createTable(HEADINGS, rows, `No ${args.state} tasks.`),
+        isEmpty: rows.length === 0,
+        next,
+      };
     });
   };
   stateSelect.onchange = nameSelect.onchange = () => runAction(loadTasks);
@@ -97,4 +103,11 @@ export async function showTasks(view, signal) {
   );
   view.append(createPanel("Tasks", form, fieldset));
   await loadTasks();
+  return async () => {
+    await pager.reloadPage();
+    // The listed tasks are those of the selected name, even if a deploy has removed it.
+    setOptions(nameSelect, [
+      ...new Set([ANY_NAME, ...(await fetchDescription(signal)).tasks, nameSelect.value]),
+    ]);
+  };
 }

@@ -34,6 +34,20 @@ impl FromStr for OriginPattern {
 }
 
 impl OriginPattern {
+    /// Returns the pattern as sources of a Content-Security-Policy, for HTTP and for WebSockets. It returns none for
+    /// another scheme, or for a host that a policy cannot express, such as an IPv6 address.
+    pub(crate) fn list_connect_sources(&self) -> Vec<String> {
+        let is_expressible =
+            self.0.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-:/*".contains(&byte));
+        match self.0.split_once("://") {
+            None => vec![self.0.clone()],
+            Some(("http" | "https", _)) if is_expressible => {
+                vec![self.0.clone(), self.0.replacen("http", "ws", 1)]
+            }
+            Some(_) => Vec::new(),
+        }
+    }
+
     fn matches(&self, origin: &str) -> bool {
         let Some(host) = self.0.strip_suffix(":*") else { return self.0 == "*" || self.0 == origin };
         origin.strip_prefix(host).is_some_and(|rest| {
@@ -90,6 +104,20 @@ pub(crate) fn create_preflight_response(origin: HeaderValue) -> Response<Bytes> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_expressible_patterns_become_connect_sources() {
+        for (pattern, expected) in [
+            ("https://db1.example:7000", "https://db1.example:7000 wss://db1.example:7000"),
+            ("http://localhost:*", "http://localhost:* ws://localhost:*"),
+            ("*", "*"),
+            ("http://[::1]:*", ""),
+            ("http://a;b", ""),
+            ("capacitor://localhost", ""),
+        ] {
+            assert_eq!(pattern.parse::<OriginPattern>().unwrap().list_connect_sources().join(" "), expected);
+        }
+    }
 
     #[test]
     fn a_pattern_matches_only_whole_origins() {

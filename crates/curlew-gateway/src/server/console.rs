@@ -4,12 +4,20 @@ use bytes::Bytes;
 use hyper::header::{self, HeaderValue};
 use hyper::{Response, StatusCode};
 
+use crate::cors::OriginPattern;
 use crate::response::create_json_response;
 
-/// Only the console's own files run or load, no page may frame it, and no string can become markup.
-const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
-    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
-    require-trusted-types-for 'script'";
+/// Returns a Content-Security-Policy under which only the console's own files run or load, no page may frame it, and no
+/// string can become markup. It may connect to `allowed_origins`, so that it can move to a member among them.
+fn create_security_policy(allowed_origins: &[OriginPattern]) -> HeaderValue {
+    let sources = allowed_origins.iter().flat_map(OriginPattern::list_connect_sources);
+    let sources = Vec::from_iter(std::iter::once("'self'".to_owned()).chain(sources)).join(" ");
+    let policy = format!(
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src {sources}; \
+         base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+    );
+    policy.try_into().expect("the sources are printable ASCII")
+}
 
 macro_rules! embed_files {
     ($($name:literal),*) => {
@@ -34,13 +42,14 @@ const FILES: &[(&str, &str)] = embed_files![
     "procedures.js",
     "rooms.js",
     "schema.js",
+    "servers.js",
     "style.css",
     "tables.js",
     "tasks.js"
 ];
 
 /// Returns the response for `path`, if it belongs to the console.
-pub(super) fn serve_file(path: &str) -> Option<Response<Bytes>> {
+pub(super) fn serve_file(path: &str, allowed_origins: &[OriginPattern]) -> Option<Response<Bytes>> {
     if path == "/console" {
         let mut response = create_json_response(StatusCode::PERMANENT_REDIRECT, "{}");
         response.headers_mut().insert(header::LOCATION, HeaderValue::from_static("console/"));
@@ -55,12 +64,9 @@ pub(super) fn serve_file(path: &str) -> Option<Response<Bytes>> {
         _ => "text/javascript; charset=utf-8",
     };
     let mut response = create_json_response(StatusCode::OK, *text);
-    for (name, value) in [
-        (header::CONTENT_TYPE, content_type),
-        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
-        (header::REFERRER_POLICY, "same-origin"),
-    ] {
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
-    }
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    headers.insert(header::CONTENT_SECURITY_POLICY, create_security_policy(allowed_origins));
+    headers.insert(header::REFERRER_POLICY, HeaderValue::from_static("same-origin"));
     Some(response)
 }

@@ -178,7 +178,9 @@ impl Router {
             (&Method::GET, "/console/session") => {
                 self.check_console_session(request.headers(), client).await.map(Routed::Response)
             }
-            (&Method::GET | &Method::HEAD, path) if let Some(response) = console::serve_file(path) => {
+            (&Method::GET | &Method::HEAD, path)
+                if let Some(response) = console::serve_file(path, &self.allowed_origins) =>
+            {
                 Ok(Routed::Response(response))
             }
             _ => Err(CallError::system(

@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { dropNextResponse, launchBrowser, pollTexts } from "./browser.ts";
+import { dropNextResponse, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { createRange, runCurlew, startDevCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
@@ -35,6 +35,24 @@ function createSource(version: 1 | 2): string {
       args: { text: t.string(), repeatCount: t.int().default(1) },
       handler: (ctx, { text, repeatCount }) =>
         ctx.tasks.schedule(remind, { text: text.repeat(repeatCount) }, { key: "reminder", atMs: 4e12 }),
+    });
+    export const scheduleReminders = mutation({
+      args: { count: t.int() },
+      handler(ctx, { count }) {
+        for (let index = 0; index < count; index++) {
+          ctx.tasks.schedule(remind, { text: "" }, { key: "r" + index, atMs: 4e12 + index });
+          ctx.db.insert(notes, {});
+        }
+      },
+    });
+    export const deleteNote = mutation({ args: { id: t.int() }, handler: (ctx, { id }) => ctx.db.delete(notes, id) });
+    export const fail = task({
+      args: { text: t.string() },
+      retry: { maxAttempts: 1 },
+      handler(ctx, { text }) { throw new Error("failed at " + ctx.now + ": " + text); },
+    });
+    export const scheduleFailure = mutation({
+      handler: (ctx) => ctx.tasks.schedule(fail, { text: "a long message ".repeat(20) + "x".repeat(200) }, { key: "failure" }),
     });
     export const getReminder = query({ handler: (ctx) => ctx.tasks.get("reminder") !== null });`;
 }
@@ -244,4 +262,150 @@ test("seven tabs tail one node, and their other requests are still answered", as
   expect(await page.evaluate("fetch('../healthz').then((response) => response.status)")).toBe(200);
   await callProcedure("say", { key: "a", value: 1 });
   for (const tab of pages) await pollTexts(tab, "#events tr").toHaveLength(1);
+});
+
+test("every view keeps its input while another is shown, and a tail keeps listening until Sign out", async () => {
+  const { page, mintToken, deploySecondVersion } = await openView("Tables");
+  const showView = (name: string) => page.getByRole("link", { name }).click();
+  await page.getByLabel("Index").selectOption("byValue");
+  await showView("Rooms");
+  await tailRooms(page, ["chat:a"]);
+  await showView("Procedures");
+  await runProcedure(page, "addNote", '{"text": "new"}');
+  await pollTexts(page, "#result .badge").toEqual(["ok"]);
+  const argsText = '{"key": "a", "value": 7.5}';
+  await runProcedure(page, "say", argsText);
+  await showView("Rooms");
+  await pollTexts(page, "#events .value").toEqual(["chat:a", "7.5"]);
+  expect(await page.getByLabel("Rooms").inputValue()).toBe("chat:a");
+  await showView("Tables");
+  await pollTexts(page, "tbody td").toEqual(["1", "new", "ann"]);
+  expect(await page.getByLabel("Index").inputValue()).toBe("byValue");
+  await showView("Procedures");
+  expect(await page.getByLabel("Arguments").inputValue()).toBe(argsText);
+
+  await page.getByLabel("Procedure").selectOption("visit");
+  await showView("Tasks");
+  await deploySecondVersion();
+  await showView("Procedures");
+  await page.getByRole("button", { name: "Run mutation" }).waitFor();
+
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await signIn(page, await mintToken("1h", "admin", "bob"));
+  await showView("Rooms");
+  expect(await page.getByLabel("Rooms").inputValue()).toBe("");
+  await pollTexts(page, "#events tr").toEqual([]);
+});
+
+test("a tail lists the exact rooms that it joined, and warns of likely mistakes", async () => {
+  const { page } = await openView("Rooms");
+  await page.getByLabel("Rooms").fill(" \n");
+  await page.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(page, "#notice").toEqual(["Enter at least one room address."]);
+  await tailRooms(page, [
+    "chat:a ",
+    "chat:a, chat:b",
+    "chat:a chat:b",
+    "chat:a\u200b",
+    "chat:*",
+    " ",
+    "chat:New York",
+  ]);
+  await pollTexts(page, "#joined-rooms li").toEqual([
+    expect.stringMatching(/^Joined "chat:a " .*space/),
+    expect.stringMatching(/^Joined "chat:a, chat:b" .*one address/),
+    expect.stringMatching(/^Joined "chat:a chat:b" .*one address/),
+    expect.stringMatching(/^Joined "chat:a\\u\{200b\}" .*invisible/),
+    expect.stringMatching(/^Joined "chat:\*" .*wildcards/),
+    'Joined "chat:New York"',
+  ]);
+  await saveScreenshot(page, "console-joined-rooms");
+  await page.getByLabel("Rooms").fill("lobby, chat:a");
+  await page.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("lobby, chat")]);
+  await pollTexts(page, "#joined-rooms li").toEqual([]);
+});
+
+test("Resend shows the call's result, also after a reload", async () => {
+  const { page } = await openView("Procedures");
+  const loseResponse = async () => {
+    await dropNextResponse(page, "addNote");
+    await runProcedure(page, "addNote", "{}");
+    await pollTexts(page, "#result .badge").toEqual(["unknown"]);
+  };
+  await loseResponse();
+  await page.getByRole("button", { name: "Resend" }).click();
+  await pollTexts(page, "#result .badge, #result pre, .call-result .value").toEqual(["ok", "1", "1"]);
+  await saveScreenshot(page, "console-resend");
+  await loseResponse();
+  await page.reload();
+  await page.getByRole("button", { name: "Resend" }).click();
+  await pollTexts(page, ".call-result .value").toEqual(["2"]);
+});
+
+/** Opens the list of failed tasks, which has one. Each of its attempts has another error. */
+async function openFailedTask() {
+  const { page, callProcedure } = await openView("Tasks");
+  const waitForNewError = (previousError?: string): Promise<string> =>
+    vi.waitUntil(async () => {
+      const [task] = JSON.parse(await callProcedure("$listTasks", { state: "failed" })).tasks;
+      return task?.lastError !== previousError && task?.lastError;
+    }, WAIT_OPTIONS);
+  await callProcedure("scheduleFailure");
+  const firstError = await waitForNewError();
+  await page.getByLabel("State").selectOption("failed");
+  return { page, firstError, waitForNewError };
+}
+
+test("Retry makes a new attempt after the response of an earlier Retry was lost", async () => {
+  const { page, firstError, waitForNewError } = await openFailedTask();
+  await dropNextResponse(page, "$retryTask");
+  await page.getByRole("button", { name: "Retry" }).click();
+  await pollTexts(page, "#calls .badge").toEqual(["unknown"]);
+  const secondError = await waitForNewError(firstError);
+  await page.getByRole("button", { name: "Retry" }).click();
+  await pollTexts(page, "#calls .badge").toEqual(["unknown", "ok"]);
+  await waitForNewError(secondError);
+});
+
+test("a task's expanded error and its buttons fit the page side by side or stacked", async () => {
+  const { page } = await openFailedTask();
+  await page.locator("summary", { hasText: "failed at" }).click();
+  for (const width of [1_280, 1_000, 375]) {
+    await page.setViewportSize({ width, height: 900 });
+    const [error, buttons] = await Promise.all(
+      (["tbody pre", ".actions"] as const).map((selector) =>
+        page.locator(selector).evaluate((element) => element.getBoundingClientRect().toJSON()),
+      ),
+    );
+    expect(error.right <= buttons.left || error.bottom <= buttons.top).toBe(true);
+    expect(Math.max(error.right, buttons.right)).toBeLessThanOrEqual(width);
+    const overflowsPx = await page
+      .locator("html, .scroll, tbody pre")
+      .evaluateAll((elements) => elements.map((element) => element.scrollWidth - element.clientWidth));
+    expect(overflowsPx).toEqual([0, 0, 0]);
+    await saveScreenshot(page, `console-task-error-${width}`);
+  }
+});
+
+test("the previous page replaces a last page that has become empty", async () => {
+  const { page, callProcedure } = await openView("Overview");
+  await callProcedure("scheduleReminders", { count: 51 });
+  page.on("dialog", (dialog) => dialog.accept());
+  for (const view of ["Tasks", "Tables"]) {
+    await page.getByRole("link", { name: view }).click();
+    await page.getByRole("heading", { name: view }).waitFor();
+    await page.getByRole("button", { name: "Next" }).click();
+    await pollTexts(page, "tbody tr").toHaveLength(1);
+    if (view === "Tasks") {
+      await page.getByRole("button", { name: "Cancel" }).click();
+    } else {
+      await page.getByRole("link", { name: "Overview" }).click();
+      await callProcedure("deleteNote", { id: 51 });
+      await page.goBack();
+    }
+    await pollTexts(page, "tbody tr").toHaveLength(50);
+    await pollTexts(page, ".pager span").toEqual([expect.stringMatching(/^Page 1,/)]);
+    expect(await page.getByRole("button", { name: "Next" }).isDisabled()).toBe(true);
+  }
 });
