@@ -39,10 +39,13 @@ enum Phase {
 type Commands = Option<Vec<(NodeName, Command)>>;
 
 /// The reports of the nodes that answer, with the newest configuration of each epoch among them.
+#[derive(Clone)]
 pub(crate) struct ProbeRound<'a> {
     reports: &'a Reports,
     cluster_id: u64,
     memberships: BTreeMap<History, &'a Membership>,
+    /// The members of those configurations, and of the epochs that have sealed one of this node's members.
+    members: BTreeSet<&'a NodeName>,
     peers: &'a Peers,
 }
 
@@ -57,23 +60,23 @@ impl<'a> ProbeRound<'a> {
     pub fn new(reports: &'a Reports, peers: &'a Peers) -> Self {
         let newest = &**peers.get_newest();
         let mut memberships = BTreeMap::from([(newest.history, newest)]);
-        let members = newest.members.keys().filter_map(|name| reports.get(name));
-        for report in members.filter(|report| report.condition != Condition::Empty) {
+        let seals = newest.members.keys().filter_map(|name| reports.get(name)?.seal.as_ref());
+        let mut members =
+            BTreeSet::from_iter(seals.flat_map(|seal| &seal.member_names).chain(newest.members.keys()));
+        let member_reports = members.iter().filter_map(|name| reports.get(*name));
+        for report in member_reports.filter(|report| report.condition != Condition::Empty) {
             if let Some(reported) = report.membership.as_deref().filter(|reported| !reported.is_empty()) {
                 let known = memberships.entry(reported.history).or_insert(reported);
                 *known = std::cmp::max_by_key(*known, reported, |membership| membership.position.index);
             }
         }
-        Self { reports, cluster_id: newest.history.cluster_id, memberships, peers }
-    }
-
-    fn list_members(&self) -> BTreeSet<&'a NodeName> {
-        self.memberships.values().flat_map(|membership| membership.members.keys()).collect()
+        members.extend(memberships.values().flat_map(|membership| membership.members.keys()));
+        Self { reports, cluster_id: newest.history.cluster_id, memberships, members, peers }
     }
 
     /// Returns the reports of the members that answer.
     fn list_reports(&self) -> Vec<(&'a NodeName, &'a Report)> {
-        self.list_members().into_iter().filter_map(|name| self.reports.get_key_value(name)).collect()
+        self.members.iter().filter_map(|&name| self.reports.get_key_value(name)).collect()
     }
 
     fn has_quorum(&self, membership: &Membership, is_counted: impl Fn(&Report) -> bool) -> bool {
@@ -107,7 +110,7 @@ impl<'a> ProbeRound<'a> {
 
     /// Fails if a running member cannot report its log, which may be the newest.
     pub fn check_readability(&self) -> Result<(), AdminError> {
-        let members = self.list_members();
+        let members = &self.members;
         let incompatible =
             join_names(members.iter().copied().filter(|name| self.peers.is_incompatible(name)));
         let unreadable =
@@ -200,10 +203,14 @@ impl Recovery {
             if !is_complete || !commands.is_empty() {
                 return Ok(Some(commands));
             }
+            let is_new = |name: &NodeName| !surveyed.contains_key(name) && !self.lost_names.contains(name);
+            if let Some(&name) = round.members.iter().find(|name| is_new(name)) {
+                return Err(AdminError::RecoveryInterrupted(name.clone()));
+            }
             // A lost member that answers by now is not sealed, so its log is not final.
             let mut reports = round.reports.clone();
             reports.retain(|name, _| surveyed.contains_key(name));
-            let sealed = ProbeRound { reports: &reports, memberships: round.memberships.clone(), ..*round };
+            let sealed = ProbeRound { reports: &reports, ..round.clone() };
             // A refusal would claim that nothing has changed.
             let interruption = || AdminError::RecoveryInterrupted(join_names(surveyed.keys()).into());
             self.phase = self.plan_epoch(&sealed, epoch).map_err(|_| interruption())?;
@@ -238,7 +245,7 @@ impl Recovery {
         if let Some(name) = self.lost_names.iter().find(|name| round.reports.contains_key(*name)) {
             return Err(AdminError::LostMemberAnswers(name.clone()));
         }
-        let members = round.list_members();
+        let members = &round.members;
         let silent_names = Vec::from_iter(
             members.iter().copied().filter(|name| !round.reports.contains_key(*name)).cloned(),
         );

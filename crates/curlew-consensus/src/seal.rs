@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use curlew_types::NodeName;
 use serde::{Deserialize, Serialize};
 
 use crate::membership::{History, Membership};
@@ -23,6 +24,8 @@ pub(crate) struct Seal {
     pub formed_histories: BTreeSet<History>,
     /// The epochs that a recovery of this node retires, including those of earlier commands.
     pub known_epochs: BTreeSet<u64>,
+    /// The members of the epochs that sealed the node. A recovery needs them even if its own epoch has removed them.
+    pub member_names: BTreeSet<NodeName>,
 }
 
 impl Seal {

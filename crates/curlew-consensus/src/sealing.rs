@@ -60,6 +60,7 @@ fn replace_seal(node: &mut Node, seal: Option<Seal>) {
 pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
     let Some(own) = node.get_own_history() else { return };
     let reported = report.membership.as_deref().filter(|_| report.condition != Condition::Empty);
+    let mut is_superseded = false;
     if let Some(reported) = reported
         && reported.history.cluster_id == own.cluster_id
         && reported.history != own
@@ -69,6 +70,7 @@ pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
         let is_latest = node.seal.get_successor().is_none_or(|successor| reported.contains_epoch(successor));
         if reported.is_formed() && (retires_own || !is_in_lineage(node, reported.history.epoch)) {
             update_seal(node, |seal| seal.record_if_formed(reported));
+            is_superseded = true;
         } else if is_awaited && is_latest && node.writes.is_wal_abandoned() {
             // The epoch's command sealed this node, which has restarted without a WAL to store that in.
             set_successor(node, reported.history.epoch);
@@ -78,7 +80,13 @@ pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
     for history in report.seal.iter().flat_map(|seal| &seal.formed_histories).chain(retired) {
         if history.cluster_id == own.cluster_id && !is_in_lineage(node, history.epoch) {
             update_seal(node, |seal| seal.record_formed(*history));
+            is_superseded = true;
         }
+    }
+    if is_superseded {
+        let members = reported.iter().flat_map(|reported| reported.members.keys());
+        let names = report.seal.iter().flat_map(|seal| &seal.member_names).chain(members);
+        update_seal(node, |seal| seal.member_names.extend(names.cloned()));
     }
 }
 

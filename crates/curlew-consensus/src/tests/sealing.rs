@@ -210,6 +210,21 @@ fn recovery_that_fails_after_sealing_is_not_reported_as_refused() {
 }
 
 #[test]
+fn sealed_majority_cannot_recover_around_a_recovered_node_that_it_has_removed() {
+    let (mut cluster, [recovered, a, b]) = recover_beside_majority();
+    assert_eq!(remove_member(&mut cluster, a, recovered), Ok(()));
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[a, b]);
+    assert_eq!(run_recovery(&mut cluster, a, &[]), Err(AdminError::RecoveryNotNeeded));
+    cluster.kill(recovered);
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    let message = run_recovery(&mut cluster, a, &[]).unwrap_err().to_string();
+    assert!(message.contains(&format!("--lost n{recovered}`")), "{message}");
+    cluster.restart(recovered);
+    check_recovery_is_final(&mut cluster, recovered, &[a, b], 0);
+}
+
+#[test]
 fn seal_is_passed_on_and_survives_restarts_without_the_recovered_side() {
     let (mut cluster, [recovered, old_side @ ..]) = recover_beside_majority::<5>();
     cluster.blocked_links.retain(|&(from, to)| from != old_side[3] && to != old_side[3]);

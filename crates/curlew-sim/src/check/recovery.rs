@@ -88,6 +88,11 @@ impl World {
         self.servers[host].get_replica()?.driver.machine.as_ref().map(Driver::get_status)
     }
 
+    /// Returns whether `host` last reported that it is sealed.
+    pub fn is_sealed(&self, host: HostId) -> bool {
+        self.servers[host].get_status().is_some_and(|status| status.role == Role::Sealed)
+    }
+
     /// Notes that the operator sends `request`, if it is one of the two commands.
     pub fn begin_command(&mut self, request: &AdminRequest) -> Option<CommandIndex> {
         matches!(request, AdminRequest::Recover { .. } | AdminRequest::ReadmitMember { .. })
@@ -264,9 +269,8 @@ impl World {
 
     /// Checks that `host`, which sends a vote, an acknowledgement or another message of its Raft group, is not sealed.
     pub fn check_sender(&self, host: HostId) {
-        let is_sealed = |status: Option<&Status>| status.is_some_and(|status| status.role == Role::Sealed);
         assert!(
-            !is_sealed(self.servers[host].get_status()) || !is_sealed(self.read_status(host).as_ref()),
+            !self.is_sealed(host) || self.read_status(host).is_some_and(|status| status.role != Role::Sealed),
             "the sealed node n{host} sends a message of its Raft group"
         );
     }
@@ -308,9 +312,9 @@ impl World {
     }
 
     fn check_sealed_service(&mut self, host: HostId) {
-        let Some((sealed_at, _)) = self.get_node_record(host).seal else { return };
         let Some(process) = &self.servers[host].process else { return };
-        let Some(replica) = process.replica.as_ref().filter(|replica| replica.is_booted()) else { return };
+        let Some(replica) = process.replica.as_ref().filter(|_| self.is_sealed(host)) else { return };
+        let sealed_at = replica.observations.settled_at;
         if self.now > sealed_at.max(process.disturbed_until) + SEAL_PROPAGATION_TIME {
             let is_answering = replica.is_answering_queries(self.read_clocks(host).monotonic);
             assert!(

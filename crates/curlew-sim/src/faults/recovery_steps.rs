@@ -4,7 +4,6 @@
 use std::io::Write;
 use std::time::Duration;
 
-use curlew_protocol::link::Role;
 use curlew_replica::PeerMessage;
 use rand::Rng;
 
@@ -118,7 +117,7 @@ impl World {
         (from, to): (HostId, HostId),
         message: &PeerMessage,
     ) -> Option<(Duration, bool)> {
-        let is_sealed = self.servers[from].get_status().is_some_and(|status| status.role == Role::Sealed);
+        let is_sealed = self.is_sealed(from);
         let is_armed = self.now < self.faults.steps.armed_until;
         let PeerMessage::Consensus(message) = Some(message).filter(|_| is_sealed || is_armed)? else {
             return None;

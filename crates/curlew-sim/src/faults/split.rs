@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::link::Role;
 use curlew_types::Epoch;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -198,7 +197,8 @@ impl World {
             }
         }
         if self.random.random_bool(0.2) && !lost.is_empty() {
-            let (gateway, host) = (self.random.draw_item(lost), self.random.random_range(self.get_nodes()));
+            let hosts = [self.faults.split.data_holders[0], self.random.random_range(self.get_nodes())];
+            let (gateway, host) = (self.random.draw_item(lost), self.random.draw_item(&hosts));
             let delay = self.random.draw_millis(200, 5000);
             self.undo_after(delay, move |world| world.toggle_member(gateway, host));
         }
@@ -235,11 +235,8 @@ impl World {
     /// Wipes a sealed member of the kept side, if no new epoch has formed and another member has data.
     pub(super) fn wipe_sealed_node(&mut self, downtime: Duration) {
         let Split { old_epoch, data_holders, .. } = &self.faults.split;
-        let is_sealed = |host: &&HostId| {
-            self.servers[**host].get_status().is_some_and(|status| status.role == Role::Sealed)
-        };
         let is_allowed = data_holders.len() > 1 && !self.checker.has_unretired_epoch(*old_epoch);
-        if let Some(&host) = data_holders.iter().find(is_sealed).filter(|_| is_allowed) {
+        if let Some(&host) = data_holders.iter().find(|host| self.is_sealed(**host)).filter(|_| is_allowed) {
             self.checker.coverage.record(Path::SealedNodeWiped);
             self.wipe_disk(host, downtime);
         }
