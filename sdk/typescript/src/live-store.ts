@@ -316,7 +316,8 @@ export class LiveStore {
   }
 
   private hasGroupedView(): boolean {
-    for (const view of this.viewsByCallKey.values()) if (view.isInGroup(this.groupPosition)) return true;
+    for (const view of this.viewsByCallKey.values())
+      if (view.isInGroup(this.groupPosition) || this.watches.hasGroupedError(view)) return true;
     return false;
   }
 

@@ -92,6 +92,12 @@ export class Watches<Owner> {
     return state && isInGroup(state, this.position) && !state.error ? state.result : undefined;
   }
 
+  /** Returns whether the query of `owner` throws at `groupPosition`. */
+  hasGroupedError(owner: Owner): boolean {
+    const state = this.watchesByOwner.get(owner)?.state;
+    return state?.error !== undefined && isInGroup(state, this.position);
+  }
+
   /** Does nothing if `owner` has a watch. */
   startWatch(owner: Owner, call: Call, previousResult?: unknown): void {
     if (this.watchesByOwner.has(owner)) return;

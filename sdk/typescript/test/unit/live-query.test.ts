@@ -244,6 +244,17 @@ test("after 250 ms a mutation resolves, and no query is live until it reflects t
   expect(jobs.getSnapshot().status).toBe("live");
 });
 
+test("a mutation also waits for a query that throws, because it may end the error", async () => {
+  const { harness, jobs } = await watchJobs();
+  harness.deliverUpdates(6, { jobs: { error: createErrorBody("procedure_failed", "rejected") } });
+  const mutation = trackOutcome(harness.client.mutate("write").then(() => jobs.getSnapshot().status));
+  harness.commitMutation(harness.takeMutationId(), 8);
+  await harness.advanceTime(10);
+  harness.deliverResults(8, { jobs: [] });
+  await harness.advanceTime(0);
+  expect(mutation.outcome).toBe("live");
+});
+
 test("a first result that precedes a resolved mutation is not live", async () => {
   const harness = await LiveHarness.connect();
   const jobs = harness.watchQuery("jobs");
