@@ -69,6 +69,7 @@ impl Shard {
             lineage,
             time_ms,
             batch_interval_us: 0,
+            load: Default::default(),
             node,
         };
         self.deliver_response(LinkResponse::Status(Box::new(status)));

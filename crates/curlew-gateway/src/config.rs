@@ -28,6 +28,8 @@ pub enum Topology {
 pub struct GatewayConfig {
     /// The name of the embedding node, or of the standalone gateway.
     pub name: NodeName,
+    /// The zone whose nodes the gateway prefers.
+    pub zone: Option<Arc<str>>,
     /// Verifies clients' tokens.
     pub tokens: TokenVerifier,
     /// The origins of the web pages that may use the gateway, besides its own.
@@ -103,6 +105,7 @@ impl GatewayConfig {
     pub fn new(name: NodeName, tokens: TokenVerifier, topology: Topology) -> Self {
         Self {
             name,
+            zone: None,
             tokens,
             allowed_origins: Vec::new(),
             topology,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -84,6 +85,9 @@ pub struct ServerOptions {
     /// The file that holds the output of `curlew secret`, or for a gateway of `curlew secret --gateway`. It is reloaded when it changes.
     #[arg(long, env = "CURLEW_SECRET_FILE", value_name = "FILE")]
     pub secret_file: PathBuf,
+    /// This process's availability zone or region. Among nodes that are about as fast, a gateway prefers those of its zone.
+    #[arg(long, env = "CURLEW_ZONE", value_name = "NAME", value_parser = parse_name)]
+    pub zone: Option<Arc<str>>,
     /// The calls a second that one subject, or one address without a token, may make here. Admins are exempt.
     #[arg(long, env = "CURLEW_MAX_CALLS_PER_S", value_name = "COUNT", default_value_t = DEFAULT_MAX_CALLS_PER_S)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -159,6 +163,7 @@ impl NodeOptions {
         }
         let memory_bytes = self.read_memory_bytes().unwrap_or(u64::MAX);
         Ok(ReplicaConfig {
+            zone: self.server.zone.clone(),
             max_watch_bytes: (memory_bytes / WATCH_MEMORY_DIVISOR) as usize,
             timeouts: Timeouts::with_election_timeout(Duration::from_millis(self.election_timeout_ms)),
             log_retention_bytes: self.log_retention.as_u64(),

@@ -243,6 +243,7 @@ fn start_gateway(
         shard_count: options
             .gateway_threads
             .map_or_else(|| Gateway::choose_shard_count(&config.topology, count_cores()), usize::from),
+        zone: options.zone.clone(),
         allowed_origins: options.allow_origin.clone(),
         allows_io_uring: !options.no_io_uring,
         ..config

@@ -27,6 +27,14 @@ pub const LOAD_REPORT_INTERVAL_MS: u64 = 1_000;
 /// stream pauses, and later continues from the history.
 pub const STREAM_WINDOW_BYTES: u64 = 16 << 20;
 
+/// The size of a probe's padding. It exceeds an Ethernet MTU, so a padded probe includes a full-size packet.
+const PROBE_PADDING_BYTES: usize = 1_500;
+
+/// Returns the `padding` of a [`LinkRequest::Probe`] or a [`LinkResponse::Probed`].
+pub fn create_probe_padding(is_padded: bool) -> String {
+    " ".repeat(if is_padded { PROBE_PADDING_BYTES } else { 0 })
+}
+
 /// Matches a response to its request. The gateway chooses it, uniquely within the link.
 pub type RequestId = u64;
 
@@ -39,7 +47,7 @@ pub enum LinkRequest {
     StartStream {
         /// The frontier of the gateway's previous link, or `None` to start at the present.
         after: Option<Cursor>,
-        /// Whether the gateway prefers no node, and so follows [`LinkResponse::MoveStream`].
+        /// Whether the gateway prefers no node, so that the stream counts in [`NodeLoad::stream_count`].
         is_movable: bool,
     },
     /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access.
@@ -122,6 +130,8 @@ pub enum LinkRequest {
     Probe {
         /// Echoed in the response.
         id: RequestId,
+        /// Ignored bytes, which expose a path that drops large packets.
+        padding: String,
     },
     /// Answered by `Echo` at once, even if the node does not serve. Its round trip shows the network's queues.
     Echo,
@@ -293,14 +303,14 @@ pub enum LinkResponse {
     Access(AccessResponse),
     /// The results of live queries. They are in order among themselves, and independent of the event stream.
     Watch(WatchResponse),
-    /// Advises the gateway to stream from this member instead, which has fewer streams.
-    MoveStream(NodeName),
     /// Answers `Probe`.
     Probed {
         /// The request's id.
         id: RequestId,
         /// The last record that the node has applied.
         applied_seq: Seq,
+        /// Ignored bytes, if the request had any.
+        padding: String,
     },
     /// Answers `Echo`.
     Echo,
@@ -370,8 +380,22 @@ pub struct LinkStatus {
     pub time_ms: u64,
     /// The least time between two batches of calls on a link, which bounds the messages that the node reads.
     pub batch_interval_us: u32,
+    /// The node's load.
+    pub load: NodeLoad,
     /// The body of `GET /v1/status`.
     pub node: NodeStatus,
+}
+
+/// The load that gateways put on a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// The node's movable event streams.
+    pub stream_count: u32,
+    /// The mean wait for a worker of the queries that started in the last status interval.
+    pub query_wait_us: u32,
+    /// Whether this link's stream may now move to a node with fewer streams. A node's streams take turns, because
+    /// all of them would otherwise react to the same counts.
+    pub is_balancing_turn: bool,
 }
 
 /// The load of one gateway process.
@@ -417,6 +441,8 @@ pub enum UnavailableReason {
 pub struct NodeStatus {
     /// The node's name.
     pub name: NodeName,
+    /// Its `--zone`, if it has one.
+    pub zone: Option<Arc<str>>,
     /// Its role.
     pub role: Role,
     /// The leader's name, if it knows one.
@@ -470,6 +496,8 @@ pub struct MemberStatus {
     /// Whether a forced recovery left it out, and it has not rejoined.
     #[serde(default)]
     pub lost: bool,
+    /// The `--zone` that it last reported.
+    pub zone: Option<Arc<str>>,
     /// Its role when it last reported, or `None` if the reporting node has not heard from it lately.
     pub role: Option<Role>,
     /// The last record that it reported as applied.

@@ -1,6 +1,7 @@
 //! The settings of one replica.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use curlew_consensus::Timeouts;
 use curlew_state::{SizeLimit, StateConfig};
@@ -18,6 +19,8 @@ pub const EXTRA_LOG_MEMORY_BYTES: u64 = 256 << 20;
 pub struct ReplicaConfig {
     /// The node's name.
     pub name: NodeName,
+    /// The node's `--zone`.
+    pub zone: Option<Arc<str>>,
     /// The `--peers` list, with this node in it.
     pub peers: BTreeMap<NodeName, String>,
     /// Seeds everything that the replica draws. It must be secret, and differ at every start.
@@ -51,6 +54,7 @@ impl ReplicaConfig {
     pub fn new(name: NodeName, peers: BTreeMap<NodeName, String>, seed: [u8; 32]) -> Self {
         Self {
             name,
+            zone: None,
             peers,
             seed,
             timeouts: Timeouts::default(),

@@ -12,7 +12,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, Output, RouterInput, 
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 13;
+const FORMAT_VERSION: u8 = 14;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,10 +59,7 @@ pub struct MemberReport {
     pub(crate) size_limit: SizeLimit,
     /// The memory that a bundle's top level may use on it.
     pub(crate) max_top_level_bytes: u64,
-    /// The event streams that gateways would move to another node.
-    pub(crate) stream_count: u32,
-    /// The further streams that it counts as having, because it is behind with its queries.
-    pub(crate) stream_handicap: u32,
+    pub(crate) zone: Option<std::sync::Arc<str>>,
 }
 
 /// A node's hash of its state at a marker.

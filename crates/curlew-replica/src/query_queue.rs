@@ -49,9 +49,9 @@ struct QueueState {
 
 /// The jobs that have started, and how long they had waited.
 #[derive(Default)]
-pub(crate) struct QueryWaits {
-    pub query_count: u32,
-    pub total_wait: Duration,
+struct QueryWaits {
+    query_count: u32,
+    total_wait: Duration,
 }
 
 pub(crate) struct Job {
@@ -128,9 +128,10 @@ impl QueryQueue {
         self.0.lock().blamed_work.clone()
     }
 
-    /// Returns the waits since the last call.
-    pub(crate) fn take_waits(&self) -> QueryWaits {
-        std::mem::take(&mut self.0.lock().waits)
+    /// Returns the mean wait of the jobs that have started since the last call.
+    pub(crate) fn take_mean_wait(&self) -> Duration {
+        let QueryWaits { query_count, total_wait } = std::mem::take(&mut self.0.lock().waits);
+        total_wait / query_count.max(1)
     }
 
     /// Wakes a worker if a job waits and may start.

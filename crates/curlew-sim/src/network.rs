@@ -36,6 +36,8 @@ struct Route {
     /// The rate of the connection that carries entries, if it is limited. Only scenarios set it.
     replication_bytes_per_s: Option<f64>,
     replication_busy_until: Duration,
+    /// Overrides [`Network::long_distance`]. Only scenarios set it.
+    distance: Option<LongDistance>,
 }
 
 /// What every connection between two hosts suffers, as TCP presents it.
@@ -96,6 +98,13 @@ impl Network {
     pub fn set_replication_rate(&mut self, routes: &[(HostId, HostId)], bytes_per_s: Option<f64>) {
         for &(from, to) in routes {
             self.get_route(from, to).replication_bytes_per_s = bytes_per_s;
+        }
+    }
+
+    #[cfg(test)]
+    pub fn set_distance(&mut self, routes: &[(HostId, HostId)], distance: Option<LongDistance>) {
+        for &(from, to) in routes {
+            self.get_route(from, to).distance = distance;
         }
     }
 
@@ -200,7 +209,7 @@ impl World {
         } else {
             self.random.draw_micros(50, self.config.max_network_delay_us)
         };
-        let distance_delay = long_distance.map_or(Duration::ZERO, |distance| {
+        let distance_delay = route.distance.or(long_distance).map_or(Duration::ZERO, |distance| {
             distance.one_way_delay
                 + distance.retransmission_delay * self.random.random_bool(distance.loss_probability).into()
         });

@@ -171,7 +171,7 @@ impl Core {
             next_tick_at: now,
             is_draining: false,
             moves: Moves::default(),
-            upstream: Upstream::new(now, &config.topology, &mut rng),
+            upstream: Upstream::new(now, &config, &mut rng),
             stream_link: None,
             is_streaming: false,
             stream_awaited_since: None,
@@ -265,10 +265,6 @@ impl Core {
                 self.handle_events(&gaps, events, frontier);
                 self.acknowledge_events(window_bytes);
             }
-            LinkResponse::MoveStream(target) => {
-                self.upstream.handle_advice(now, &target);
-                self.update_upstream();
-            }
             LinkResponse::Revoked(revocations) => self.handle_revocations(&revocations),
             LinkResponse::Watch(response) => self.handle_watch_response(response),
             LinkResponse::Access(response) => self.handle_access_response(response),
@@ -323,7 +319,7 @@ impl Core {
             }
             self.next_tick_at = now + TICK_INTERVAL;
             self.update_upstream();
-            if self.upstream.is_healthy(now) && self.upstream.get_leader_id().is_some() {
+            if self.upstream.is_serving(now) && self.upstream.get_leader_id().is_some() {
                 self.next_tick_at = now + HEALTHY_TICK_INTERVAL;
             }
             self.update_moves();
@@ -335,7 +331,7 @@ impl Core {
             self.watches.handle_tick(now, self.upstream.is_stream_current(now), overdue_position);
         }
         if self.upstream.get_next_check_time().is_some_and(|check_at| now >= check_at) {
-            self.upstream.check_stream(now, self.frontier, &mut self.outputs);
+            self.upstream.check_paths(now, self.frontier, &mut self.outputs);
             self.update_upstream();
         }
         self.calls.advance(now);
@@ -403,6 +399,7 @@ impl Core {
         let mut status = reported_status.map_or_else(
             || NodeStatus {
                 name: self.config.name.clone(),
+                zone: None,
                 role: Role::Recovering,
                 leader: None,
                 term: 0,
@@ -414,6 +411,7 @@ impl Core {
             },
             |(status, _)| status.node.clone(),
         );
+        status.zone.clone_from(&self.config.zone);
         if !self.upstream.is_embedded() {
             (status.name, status.role) = (self.config.name.clone(), Role::Gateway);
             status.ready = self.is_forwarding;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use curlew_queue::Share;
 
+use super::upstream::PathStatistics;
 use super::watches::WatchCounts;
 use super::{ConnectionId, Core};
 
@@ -18,6 +19,7 @@ pub(crate) struct Counts {
     pub disconnections: BTreeMap<&'static str, u64>,
     /// The calls that the shard refused as excess.
     pub shed_counts: BTreeMap<Share, u64>,
+    pub paths: PathStatistics,
     pub watch_counts: WatchCounts,
     /// The watches that were refused or ended with `overloaded`.
     pub overloaded_watch_count: u64,
@@ -83,6 +85,7 @@ impl Core {
             watch_result_bytes,
         };
         self.statistics.counts.watch_counts = self.watches.take_counts();
+        self.statistics.counts.paths = self.upstream.take_statistics();
         self.statistics.counts.shed_counts = self.calls.take_shed_counts();
         (std::mem::take(&mut self.statistics.counts), sizes)
     }

@@ -11,7 +11,7 @@ use curlew_types::Auth;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 use parking_lot::Mutex;
-use prometheus::{Histogram, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
+use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec};
 
 use crate::Metrics;
 use crate::core::Core;
@@ -33,6 +33,8 @@ pub(super) struct ShardMetrics {
     written_bytes: IntCounter,
     disconnections: IntCounterVec,
     shed_calls: IntCounter,
+    path_delays: HistogramVec,
+    path_changes: IntCounterVec,
     /// Whole results, patches, watches that fell behind, and watches that got `overloaded`.
     watch_counters: [IntCounter; 4],
     /// When the gateway last warned of each procedure.
@@ -86,6 +88,16 @@ impl ShardMetrics {
             disconnections,
             shed_calls: public
                 .add_counter("curlew_shed_calls_total", "The calls that the gateway refused as excess."),
+            path_delays: public.add_histograms(
+                "curlew_path_delay_seconds",
+                "node",
+                "The measured delay of events and queries from each node.",
+            ),
+            path_changes: public.add_counters(
+                "curlew_path_changes_total",
+                &["node", "cause"],
+                "The times that a thread took its event stream or its mutations off the path to a node.",
+            ),
             watch_counters,
             shed_warning_times: Arc::default(),
             gauges: gauges.map(|gauge| (gauge, 0)),
@@ -110,6 +122,15 @@ impl ShardMetrics {
             self.disconnections.with_label_values(&[reason]).inc_by(count);
         }
         counts.shed_counts.into_iter().for_each(|(share, count)| self.record_shed_calls(share, count));
+        for (node, delay) in counts.paths.delays {
+            let histogram = self.path_delays.with_label_values(&[&*node]);
+            if let Some(delay) = delay {
+                histogram.observe(delay.as_secs_f64());
+            }
+        }
+        for ((node, cause), count) in counts.paths.change_counts {
+            self.path_changes.with_label_values(&[&*node, cause]).inc_by(count);
+        }
         let updates = &counts.watch_counts;
         let watch_counts =
             [updates.whole_count, updates.patch_count, updates.behind_count, counts.overloaded_watch_count];

@@ -13,6 +13,7 @@ mod loopback;
 mod model;
 mod old_requests;
 mod operations;
+mod paths;
 mod random_faults;
 mod record_ends;
 mod scenarios;

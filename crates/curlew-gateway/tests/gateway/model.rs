@@ -12,8 +12,8 @@ use curlew_gateway::token::TokenKey;
 use curlew_gateway::{GatewayConfig, LinkTarget, TokenVerifier, Topology};
 use curlew_protocol::access::{AccessCheck, AccessRequest, AccessResponse, AccessVerdict};
 use curlew_protocol::link::{
-    Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role,
-    STREAM_WINDOW_BYTES, UnavailableReason,
+    Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeLoad, NodeStatus,
+    Role, STREAM_WINDOW_BYTES, UnavailableReason,
 };
 use curlew_types::{
     Auth, CallError, CallId, CallResult, ClusterSecret, Cursor, Epoch, Event, Gap, GapReason, GapRooms,
@@ -70,6 +70,14 @@ pub struct Node {
     pub is_busy: bool,
     /// Whether it refuses mutations without looking for their outcomes.
     pub is_overloaded: bool,
+    pub zone: Option<Arc<str>>,
+    pub load: NodeLoad,
+    /// The delay of its responses.
+    pub delay_ms: u64,
+    /// The additional delay of its responses on a link that streams events.
+    pub streaming_delay_ms: u64,
+    /// Whether a link delivers no request from its first padded probe on.
+    pub drops_large_packets: bool,
 }
 
 pub struct Cluster {
@@ -204,13 +212,15 @@ impl Cluster {
             peer_address: index.to_string(),
             voter: true,
             lost: false,
+            zone: self.nodes[index].zone.clone(),
             role: Some(self.get_role(index)),
             applied_seq: Some(self.get_applied_seq(index)),
             ready: self.nodes[index].unavailable.is_none(),
         };
-        let MemberStatus { name, ready, .. } = create_member(node);
+        let MemberStatus { name, zone, ready, .. } = create_member(node);
         let status = NodeStatus {
             name,
+            zone,
             role: self.get_role(node),
             leader: (0..CLUSTER_SIZE)
                 .find(|&index| self.get_role(index) == Role::Leader)
@@ -232,6 +242,7 @@ impl Cluster {
             },
             time_ms: self.time_ms,
             batch_interval_us: 0,
+            load: self.nodes[node].load,
             node: status,
         }
     }
@@ -292,9 +303,12 @@ impl NodeLink {
             }
             LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
             LinkRequest::Watch(request) => self.watches.handle_request(cluster, request),
-            LinkRequest::Probe { id } => {
-                self.responses
-                    .push(LinkResponse::Probed { id, applied_seq: cluster.get_applied_seq(self.node) });
+            LinkRequest::Probe { id, padding } => {
+                self.responses.push(LinkResponse::Probed {
+                    id,
+                    applied_seq: cluster.get_applied_seq(self.node),
+                    padding,
+                });
             }
             LinkRequest::ConfirmReceipt { sent_bytes } => {
                 self.responses.push(LinkResponse::ReceiptConfirmed { sent_bytes })

@@ -207,28 +207,6 @@ fn gateway_leaves_a_faulty_node_within_500_ms_unnoticed_and_returns() {
 }
 
 #[test]
-fn a_standalone_gateway_moves_its_stream_on_advice_unless_the_target_is_down() {
-    let mut simulation = Simulation::new(create_config(create_standalone_topology()), 1);
-    take_down_other_nodes(&mut simulation);
-    simulation.add_client(None);
-    simulation.join(0, &["a"]);
-    check_transcript(&mut simulation, 100, &["joined 0"]);
-    simulation.advise_move("n2");
-    commit_records(&mut simulation, &["a"]);
-    check_transcript(&mut simulation, 1_000, &["a 1"]);
-    assert_eq!(get_streaming_node(&simulation), Some(0));
-
-    simulation.cluster.nodes.fill_with(Node::default);
-    simulation.run_for_ms(1_000);
-    for (seq, node) in [(2, 2), (3, 1)] {
-        simulation.advise_move(&format!("n{node}"));
-        commit_records(&mut simulation, &["a"]);
-        check_transcript(&mut simulation, 1_000, &[&format!("a {seq}")]);
-        assert_eq!(get_streaming_node(&simulation), Some(node));
-    }
-}
-
-#[test]
 fn listeners_of_a_lone_node_that_catches_up_stay_and_miss_nothing() {
     let mut simulation = start_default_simulation();
     take_down_other_nodes(&mut simulation);

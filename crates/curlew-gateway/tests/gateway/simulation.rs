@@ -82,12 +82,6 @@ impl Simulation {
         self.links.values().map(|link| &link.node_link).find(|link| link.frontier.is_some())
     }
 
-    /// Makes the node of the event stream advise a move to the member `name`.
-    pub fn advise_move(&mut self, name: &str) {
-        let link = self.links.values_mut().find(|link| link.node_link.frontier.is_some()).unwrap();
-        link.responses.push_back((self.now, LinkResponse::MoveStream(name.into())));
-    }
-
     /// Returns the links to `node`.
     pub fn list_links(&self, node: usize) -> Vec<LinkId> {
         self.links.iter().filter(|(_, link)| link.node_link.node == node).map(|(&id, _)| id).collect()
@@ -161,15 +155,24 @@ impl Simulation {
                 self.core.handle_link_closed(now, id);
                 continue;
             }
+            let streaming_delay_ms = link.node_link.frontier.map_or(0, |_| node.streaming_delay_ms);
+            let node_delay = Duration::from_millis(node.delay_ms + streaming_delay_ms);
+            let drops_large_packets = node.drops_large_packets;
+            let is_dropped = |request: &LinkRequest| {
+                drops_large_packets
+                    && matches!(request, LinkRequest::Probe { padding, .. } if !padding.is_empty())
+            };
             if !node.is_silent {
-                while let Some((_, request)) = link.requests.pop_front_if(|(due_at, _)| *due_at <= now) {
+                while let Some((_, request)) =
+                    link.requests.pop_front_if(|(due_at, request)| *due_at <= now && !is_dropped(request))
+                {
                     link.node_link.handle_request(&mut self.cluster, request);
                 }
                 let should_stream = self.rng.random_bool(self.stream_probability);
                 let responses = link.node_link.poll_responses(&self.cluster, now, should_stream);
                 for response in responses.into_iter().flat_map(&mut self.map_response) {
                     let delay = Duration::from_millis(self.rng.random_range(0..=self.max_link_delay_ms));
-                    link.responses.push_back((now + delay, response));
+                    link.responses.push_back((now + delay + node_delay, response));
                 }
             }
             while let Some((_, response)) = link.responses.pop_front_if(|(due_at, _)| *due_at <= now) {

@@ -8,7 +8,6 @@ use curlew_state::SizeLimit;
 use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
-use super::balancer::StreamLoad;
 use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_lower_median};
 use crate::message::Now;
 use crate::peer_message::MemberReport;
@@ -64,21 +63,6 @@ impl Members {
         limits.reduce(SizeLimit::intersect).filter(|limit| *limit != current)
     }
 
-    /// Returns the streams of the `members` that have reported lately, in the order of their names.
-    pub fn list_stream_loads(&self, members: &[MemberStatus]) -> Vec<StreamLoad> {
-        let describe_load = |(name, ReceivedReport { report, .. }): (&NodeName, &ReceivedReport)| {
-            let member = members.iter().find(|member| member.name == *name)?;
-            let accepts_streams = member.voter && report.is_ready && report.role == Role::Follower;
-            Some(StreamLoad {
-                name: name.clone(),
-                stream_count: report.stream_count,
-                handicap: report.stream_handicap,
-                accepts_streams,
-            })
-        };
-        self.reports.iter().filter_map(describe_load).collect()
-    }
-
     pub fn get_clock(&self) -> Option<ClockOffset> {
         self.clock
     }
@@ -99,6 +83,7 @@ impl Members {
             .map(|received| &received.report)
             .filter(|report| !is_superseded(report));
         MemberStatus {
+            zone: report.and_then(|report| report.zone.clone()),
             role: report.map(|report| report.role),
             applied_seq: report.map(|report| report.applied_seq),
             // A report can predate the removal or the replacement of the id that made it.
@@ -126,8 +111,7 @@ mod tests {
             is_ready: true,
             size_limit: SizeLimit::NONE,
             max_top_level_bytes: u64::MAX,
-            stream_count: 0,
-            stream_handicap: 0,
+            zone: None,
         }
     }
 
@@ -137,6 +121,7 @@ mod tests {
             peer_address: String::new(),
             voter: true,
             lost: false,
+            zone: None,
             role: None,
             applied_seq: None,
             ready: false,

@@ -2,13 +2,12 @@
 //!
 //! This file holds the inputs and the node's availability. `requests` decides where a request goes.
 
-mod balancer;
 mod barriers;
 mod bulk;
 mod census;
-mod handicap;
 mod lag;
 mod members;
+mod movable_streams;
 mod replies;
 mod requests;
 mod streams;
@@ -19,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::{
-    LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeStatus, Role, STATUS_INTERVAL_MS,
+    LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeLoad, NodeStatus, Role, STATUS_INTERVAL_MS,
     UnavailableReason,
 };
 use curlew_protocol::watch_link::EvaluationId;
@@ -29,12 +28,11 @@ use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, T
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use self::balancer::{StreamBalancer, compute_mean_stream_count};
 use self::barriers::Barriers;
 use self::census::GatewayCensus;
-use self::handicap::Handicap;
 use self::lag::LagMonitor;
 use self::members::Members;
+use self::movable_streams::MovableStreams;
 pub(crate) use self::replies::ExecutedMutation;
 use self::replies::PendingReplies;
 use self::requests::Request;
@@ -122,6 +120,7 @@ pub struct ConsensusView {
 /// The state machine that serves the gateways' links. It starts before the disk is read.
 pub struct Router {
     name: NodeName,
+    zone: Option<Arc<str>>,
     random: ChaCha8Rng,
     consensus: Box<ConsensusView>,
     version: Version,
@@ -143,8 +142,9 @@ pub struct Router {
     queries: QueryQueue,
     receiver: LinkReceiver,
     streams: Streams,
-    balancer: StreamBalancer,
-    handicap: Handicap,
+    movable_streams: MovableStreams,
+    /// See [`NodeLoad::query_wait_us`].
+    query_wait: Duration,
     subscriptions: SubscriptionFeed,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
@@ -160,6 +160,7 @@ impl Router {
             peer_address: address.clone(),
             voter: false,
             lost: false,
+            zone: None,
             role: None,
             applied_seq: None,
             ready: false,
@@ -181,6 +182,7 @@ impl Router {
         let queries = QueryQueue::new(config.query_worker_count);
         Self {
             name: config.name.clone(),
+            zone: config.zone.clone(),
             random: ChaCha8Rng::from_seed(config.derive_seed("router")),
             consensus,
             version: State::new().publish(),
@@ -199,8 +201,8 @@ impl Router {
             receiver: LinkReceiver::new(queries.clone()),
             queries,
             streams: Streams::default(),
-            balancer: StreamBalancer::default(),
-            handicap: Handicap::default(),
+            movable_streams: MovableStreams::default(),
+            query_wait: Duration::ZERO,
             subscriptions: SubscriptionFeed::default(),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
@@ -326,6 +328,7 @@ impl Router {
         let detail = self.consensus.not_ready_reason.clone();
         let node = NodeStatus {
             name: self.name.clone(),
+            zone: self.zone.clone(),
             role: self.consensus.role,
             leader: self.consensus.leader.clone(),
             term: self.consensus.term.0,
@@ -347,6 +350,11 @@ impl Router {
             lineage: self.version.get_lineage().clone(),
             time_ms,
             batch_interval_us: self.batch_interval.as_micros() as u32,
+            load: NodeLoad {
+                stream_count: self.movable_streams.get_stream_count(),
+                query_wait_us: self.query_wait.as_micros() as u32,
+                is_balancing_turn: false,
+            },
             node,
         })
     }
@@ -366,8 +374,7 @@ impl Router {
             is_ready: self.is_ready(),
             size_limit: self.size_limit,
             max_top_level_bytes: self.top_level_limits.compute_node_limit_bytes(self.size_limit.memory_bytes),
-            stream_count: self.balancer.get_stream_count(),
-            stream_handicap: self.handicap.get_stream_count(),
+            zone: self.zone.clone(),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::MemberReport(report.clone()));
@@ -387,9 +394,12 @@ impl Router {
             outbox.push(Output::Executor(ExecutorInput::SetSizeLimit(limit)));
         }
         let status = self.create_status(now);
+        let turn_link = self.movable_streams.take_turn(now.monotonic);
         for link in self.streams.links().collect::<Vec<_>>() {
+            let mut status = status.clone();
+            status.load.is_balancing_turn = turn_link == Some(link);
             self.streams.send_frontier(link, outbox);
-            outbox.respond(link, LinkResponse::Status(status.clone()));
+            outbox.respond(link, LinkResponse::Status(status));
         }
     }
 
@@ -399,12 +409,8 @@ impl Router {
         if std::mem::replace(&mut self.batch_interval, interval) != interval {
             outbox.push(Output::Executor(ExecutorInput::SetBatchInterval(interval)));
         }
+        self.query_wait = self.queries.take_mean_wait();
         self.send_reports(now, outbox);
-        let loads = self.members.list_stream_loads(&self.consensus.members);
-        self.handicap.update(now.monotonic, compute_mean_stream_count(&loads), || self.queries.take_waits());
-        for (link, target) in self.balancer.take_moves(now.monotonic, &self.name, loads) {
-            outbox.respond(link, LinkResponse::MoveStream(target));
-        }
         self.expire_requests(now, outbox);
         self.queries.tick(now.monotonic, outbox);
         outbox.record(Measurement::QueueSize(Queue::Mutations, self.replies.get_size()));
@@ -446,7 +452,7 @@ impl StateMachine for Router {
             }
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
-                self.balancer.remove_link(link);
+                self.movable_streams.remove_link(link);
                 self.subscriptions.close_link(link, outbox);
                 self.deferred_history.retain(|request| request.link != link);
             }
@@ -481,7 +487,7 @@ impl StateMachine for Router {
                 }
             }
             RouterInput::ReleaseState => self.release_state(outbox),
-            // Another cluster's node has no say in the clock, the size limit or the streams, and is no ready member.
+            // Another cluster's node has no say in the clock or the size limit, and is no ready member.
             RouterInput::MemberReported(_, MemberReport { cluster_id: Some(id), .. })
                 if self.consensus.cluster_id.is_some_and(|own_id| own_id != id) => {}
             RouterInput::MemberReported(name, report) => self.record_report(now, name, report),

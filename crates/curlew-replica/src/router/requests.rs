@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use curlew_protocol::admin::AdminRequest;
-use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role};
+use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role, create_probe_padding};
 use curlew_protocol::watch_link::{EvaluationId, Watch};
 use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
@@ -133,7 +133,7 @@ impl Router {
             }
             LinkRequest::StartStream { after, is_movable } => {
                 if is_movable {
-                    self.balancer.add_link(link);
+                    self.movable_streams.add_link(link);
                 }
                 self.subscriptions.open_stream(link, after, &self.version, outbox);
                 return self.streams.request_start(link, after);
@@ -165,9 +165,11 @@ impl Router {
                 let summary = self.census.handle_report(now.monotonic, link, load);
                 return outbox.respond(link, LinkResponse::Loads(summary));
             }
-            LinkRequest::Probe { id } => {
+            LinkRequest::Probe { id, padding } => {
+                let padding = create_probe_padding(!padding.is_empty());
                 self.streams.send_frontier(link, outbox);
-                return outbox.respond(link, LinkResponse::Probed { id, applied_seq: self.version.seq() });
+                return outbox
+                    .respond(link, LinkResponse::Probed { id, applied_seq: self.version.seq(), padding });
             }
             LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
             LinkRequest::Subscribe { id, rooms } => {

@@ -167,13 +167,60 @@ fn check_stability(world: &mut World, (duration_ms, interval_ms): (u64, u64), di
 }
 
 #[test]
-fn a_healthy_stream_sends_no_probe() {
+fn a_healthy_stream_sends_one_round_of_probes_in_100_ms_and_an_idle_one_none() {
     run_with_listener(|world| {
-        measure_delivery(world, 100, CALL_INTERVAL_MS);
+        measure_delivery(world, 3000, 2 * CALL_INTERVAL_MS);
         let probe_count = count_path(world, Path::NodesProbed);
         check_stability(world, (5000, 20), |_| {});
+        let round_count = (count_path(world, Path::NodesProbed) - probe_count).div_ceil(MEMBER_COUNT as u64);
+        assert!((45..=51).contains(&round_count), "{round_count} rounds");
+        world.run_for(ms(3000));
+        let probe_count = count_path(world, Path::NodesProbed);
+        world.run_for(ms(5000));
         assert_eq!(count_path(world, Path::NodesProbed), probe_count);
     });
+}
+
+fn create_distance(one_way_ms: u64, loss_probability: f64) -> Option<LongDistance> {
+    Some(LongDistance { one_way_delay: ms(one_way_ms), loss_probability, retransmission_delay: ms(200) })
+}
+
+/// Asserts that, after `settling_ms` of load, no delivery of the next 3 s takes over 20 ms.
+fn check_recovery(world: &mut World, settling_ms: u64) {
+    measure_delivery(world, settling_ms, 2 * CALL_INTERVAL_MS);
+    let max_latency = measure_delivery(world, 3000, 2 * CALL_INTERVAL_MS);
+    assert!(max_latency <= ms(20), "{max_latency:?}");
+}
+
+#[test]
+fn a_stream_leaves_a_follower_with_a_slow_path_to_the_gateway_or_to_the_leader() {
+    for get_peer in [|_: &World| GATEWAY, get_leader] {
+        run_with_listener(|world| {
+            let routes = list_routes_between(&[get_stream_node(world)], &[get_peer(world)]);
+            for one_way_ms in [20, 40, 60] {
+                world.network.set_distance(&routes, create_distance(one_way_ms, 0.0));
+                measure_delivery(world, 50, CALL_INTERVAL_MS);
+            }
+            check_recovery(world, 1500);
+        });
+    }
+}
+
+#[test]
+fn mutations_are_relayed_while_the_direct_path_is_lossy_or_long() {
+    for distance in [create_distance(0, 0.2), create_distance(40, 0.0)] {
+        run_with_listener(|world| {
+            let routes = list_routes_between(&[get_leader(world)], &[GATEWAY]);
+            world.network.set_distance(&routes, distance);
+            check_recovery(world, 2000);
+
+            // With the direct path restored, a slow relaying node no longer delays anything.
+            world.network.set_distance(&routes, None);
+            let routes = list_routes_between(&[get_stream_node(world)], &[GATEWAY]);
+            world.network.set_distance(&routes, create_distance(40, 0.0));
+            check_recovery(world, 2000);
+        });
+    }
 }
 
 #[test]

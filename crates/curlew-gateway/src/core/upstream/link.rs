@@ -1,13 +1,13 @@
-//! One link to a node, and what its statuses say about that node.
+//! One link to a node, and what its statuses and its probes say about that node.
 
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkStatus, Role};
-use curlew_types::Seq;
+use curlew_protocol::link::{LinkStatus, NodeLoad, RequestId, Role};
 
 use super::binding::Affiliation;
+use super::meter::{Delay, PathMeter};
 use crate::LinkTarget;
-use crate::core::output::{LinkId, OutputQueue};
+use crate::core::output::{LinkId, Output, OutputQueue};
 
 /// A status is out of date once its link has been silent for this long, and so has missed two more.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -17,8 +17,6 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 const OPEN_TIMEOUT: Duration = Duration::from_millis(3_500);
 /// How long a new link may take to deliver its first status, before its address counts as silent.
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node lags if it has not applied what most other members reported this long ago.
-const LAG_TIMEOUT: Duration = Duration::from_millis(150);
 /// The delay before a closed link is opened again.
 pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -34,11 +32,9 @@ pub(super) struct Link {
     pub affiliation: Affiliation,
     /// Whether that cluster is not known to be the shard's. The link then carries nothing but statuses.
     pub is_foreign: bool,
-    /// Since when the node has been ready without lagging.
-    pub ready_since: Option<Duration>,
-    /// A record that most other members have applied and this node has not, and when that was reported.
-    unapplied: Option<(Seq, Duration)>,
-    is_lagging: bool,
+    pub meter: PathMeter,
+    /// The delay of events and queries on this path, as of the last round of probes.
+    pub delay: Option<Delay>,
 }
 
 impl Link {
@@ -51,9 +47,8 @@ impl Link {
             status: None,
             affiliation: Affiliation::Pending,
             is_foreign: false,
-            ready_since: None,
-            unapplied: None,
-            is_lagging: false,
+            meter: PathMeter::default(),
+            delay: None,
         }
     }
 
@@ -65,9 +60,15 @@ impl Link {
         self.status.as_ref().map(|status| &*status.node.name)
     }
 
-    /// Returns the record that the node lacks, if it lags.
-    pub fn get_overdue_seq(&self) -> Option<Seq> {
-        self.unapplied.filter(|_| self.is_lagging).map(|(seq, _)| seq)
+    pub fn get_load(&self) -> NodeLoad {
+        self.status.as_ref().map(|status| status.load).unwrap_or_default()
+    }
+
+    /// Sends the probe of round `round_id`, unless the link has had it.
+    pub fn send_probe(&mut self, now: Duration, round_id: RequestId, outputs: &mut OutputQueue) {
+        if let Some(probe) = self.meter.start_probe(now, round_id) {
+            outputs.push(Output::Send { link: self.id, requests: vec![probe] });
+        }
     }
 
     pub fn expire_pending_affiliation(&mut self, now: Duration) {
@@ -84,8 +85,12 @@ impl Link {
         self.get_fresh_status(now).is_some_and(|status| status.unavailable.is_none())
     }
 
-    pub fn is_healthy(&self, now: Duration) -> bool {
-        self.is_serving(now) && !self.is_lagging
+    pub fn is_ready(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.node.ready)
+    }
+
+    pub fn has_same_node(&self, other: &Self) -> bool {
+        self.target == other.target || self.get_node_name() == other.get_node_name()
     }
 
     /// Returns whether the node's last status, however old, says that it does not serve.
@@ -98,21 +103,13 @@ impl Link {
     }
 
     pub fn mark_foreign(&mut self) {
-        (self.status, self.ready_since, self.is_foreign) = (None, None, true);
+        (self.status, self.is_foreign) = (None, true);
     }
 
-    pub fn record_status(&mut self, now: Duration, status: Box<LinkStatus>) {
-        let node = &status.node;
-        let other_members = node.members.iter().filter(|member| member.ready && member.name != node.name);
-        let mut applied_seqs = Vec::from_iter(other_members.filter_map(|member| member.applied_seq));
-        applied_seqs.sort_unstable();
-        // Under load every follower trails the leader. A node that is as slow as the others does not lag.
-        let median_seq = applied_seqs.get(applied_seqs.len().saturating_sub(1) / 2).copied();
-        self.unapplied = (self.unapplied.filter(|&(seq, _)| seq > node.applied_seq))
-            .or(median_seq.filter(|&seq| seq > node.applied_seq).map(|seq| (seq, now)));
-        self.is_lagging = self.unapplied.is_some_and(|(_, reported_at)| now >= reported_at + LAG_TIMEOUT);
-        let is_ready = node.ready && status.unavailable.is_none() && !self.is_lagging;
-        self.ready_since = is_ready.then(|| self.ready_since.unwrap_or(now));
+    pub fn record_status(&mut self, status: Box<LinkStatus>) {
+        if self.is_unavailable() && status.unavailable.is_none() {
+            (self.meter, self.delay) = (PathMeter::default(), None);
+        }
         (self.status, self.is_foreign) = (Some(status), false);
     }
 }

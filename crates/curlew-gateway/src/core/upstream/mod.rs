@@ -1,60 +1,51 @@
 //! A shard's links to the nodes, and the choice of a node for its event stream, its queries and its mutations.
 //!
 //! One link is *active*: it carries the event stream. The others are *standby* links, and the stream moves to one
-//! of them when its node fails, or another is clearly ahead. An embedded gateway returns to its own node once that
-//! is ready. A standalone one prefers followers, and moves when its node advises it to.
+//! of them when its link closes, its node does not serve, or the [`PathSelector`] finds a better path.
 
 mod availability;
+mod backoff;
 mod binding;
+mod changes;
 mod epochs;
 mod freshness;
 mod leader;
 mod link;
+mod meter;
+mod relay_policy;
+mod selector;
+mod stall;
 mod standby;
-mod watchdog;
+mod timeline;
 
 use std::time::Duration;
 
-use curlew_protocol::link::{
-    LinkRequest, LinkResponse, LinkStatus, MemberStatus, RequestId, UnavailableReason,
-};
+use curlew_protocol::link::{LinkRequest, LinkResponse, LinkStatus, MemberStatus, UnavailableReason};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Cursor, Epoch, Lineage, NodeName, Position, Seq};
+use curlew_types::{Cursor, Epoch, Lineage, Position, Seq};
 use rand_chacha::ChaCha8Rng;
 
 use self::availability::{Availability, Refusals, SILENT_OUTAGE_GRACE};
 use self::binding::{Affiliation, ClusterBinding};
+pub(crate) use self::changes::PathStatistics;
+use self::changes::{Cause, RELAYED_LABEL, Verdict};
 use self::epochs::FollowedEpoch;
 use self::freshness::StreamFreshness;
 use self::leader::LeaderRoute;
 use self::link::Link;
+use self::meter::is_clearly_slower;
+use self::selector::PathSelector;
 use self::standby::StandbyLinks;
-use self::watchdog::{ROUND_TRIP_COUNT, StreamWatchdog, Verdict};
 use super::calls::Routes;
 use super::output::{LinkId, Output, OutputQueue};
-use crate::{LinkTarget, Topology};
+use crate::{GatewayConfig, LinkTarget, Topology};
 
 /// How long after its last mutation or comparison of nodes a shard keeps its links to all of them.
 const STANDBY_DURATION: Duration = Duration::from_secs(60);
 /// How long a candidate that is still connecting keeps its precedence over later ones.
 const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(50);
-/// How long the embedding node must stay ready before the shard returns to it.
-const RETURN_DELAY: Duration = Duration::from_millis(500);
-/// How long a survey may stay unanswered before it is repeated.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a shard tries to follow the advice to move.
-const ADVICE_LIFETIME: Duration = Duration::from_millis(500);
 /// How long links to all nodes may take to open, before their silence shows that the shard is cut off.
 const CONNECT_GRACE: Duration = Duration::from_millis(400);
-
-/// The probes that a shard sends when its node states that it lags or does not serve. The cause may have hit other
-/// nodes too, whose last statuses do not show it.
-struct Survey {
-    id: RequestId,
-    started_at: Duration,
-    /// How long the first answer took.
-    round_trip: Option<Duration>,
-}
 
 /// A shard's links to nodes.
 pub(super) struct Upstream {
@@ -70,14 +61,15 @@ pub(super) struct Upstream {
     linked_to_all_since: Option<Duration>,
     majority_heard_at: Option<Duration>,
     leader_route: LeaderRoute,
-    watchdog: StreamWatchdog,
+    selector: PathSelector,
+    statistics: PathStatistics,
     freshness: StreamFreshness,
     availability: Availability,
     /// The node whose active link closed last. Its standby link is probably about to close too.
     failed_target: Option<LinkTarget>,
-    survey: Option<Survey>,
-    /// The node to which the active node has advised a move, and when that advice expires.
-    advice: Option<(LinkTarget, Duration)>,
+    /// Since when the active node has stated that it does not serve. The cause may have hit other nodes too, so
+    /// only one that has been heard since can replace it.
+    unavailable_since: Option<Duration>,
     /// The latest status of the embedding node, or of a standalone gateway's node, and its time.
     reported_status: Option<(Box<LinkStatus>, Duration)>,
     /// The active node's latest cluster time, and when it arrived.
@@ -85,7 +77,8 @@ pub(super) struct Upstream {
 }
 
 impl Upstream {
-    pub fn new(now: Duration, topology: &Topology, rng: &mut ChaCha8Rng) -> Self {
+    pub fn new(now: Duration, config: &GatewayConfig, rng: &mut ChaCha8Rng) -> Self {
+        let topology = &config.topology;
         Self {
             is_embedded: *topology == Topology::Embedded,
             binding: ClusterBinding::default(),
@@ -97,12 +90,12 @@ impl Upstream {
             linked_to_all_since: None,
             majority_heard_at: None,
             leader_route: LeaderRoute::default(),
-            watchdog: StreamWatchdog::default(),
+            selector: PathSelector::new(config.zone.clone()),
+            statistics: PathStatistics::default(),
             freshness: StreamFreshness::default(),
             availability: Availability::new(now),
             failed_target: None,
-            survey: None,
-            advice: None,
+            unavailable_since: None,
             reported_status: None,
             cluster_time: (0, now),
         }
@@ -145,13 +138,14 @@ impl Upstream {
 
     /// Starts a measurement for [`Self::is_stream_current`], unless one is recent.
     pub fn probe_stream(&mut self, now: Duration) {
-        if let Some(id) = self.freshness.start_probe(now, || self.watchdog.allocate_probe_id()) {
-            self.send(LinkRequest::Probe { id });
+        if let Some(id) = self.freshness.start_probe(now, || self.selector.allocate_probe_id()) {
+            self.send(LinkRequest::Probe { id, padding: String::new() });
         }
     }
 
-    pub fn is_healthy(&self, now: Duration) -> bool {
-        self.active.as_ref().is_some_and(|link| link.is_healthy(now))
+    /// Returns the measurements and the changes since the last call.
+    pub fn take_statistics(&mut self) -> PathStatistics {
+        std::mem::take(&mut self.statistics)
     }
 
     /// Returns whether the shard hears a leader, or a majority of the voters, which can elect one.
@@ -209,14 +203,19 @@ impl Upstream {
     /// Returns the links for calls. There is none for queries unless the shard `is_forwarding`.
     pub fn get_routes(&self, now: Duration, is_forwarding: bool) -> Routes {
         let active = self.active.as_ref().filter(|_| is_forwarding);
-        let mut followers =
-            self.iterate_alternatives().filter(|link| link.is_healthy(now) && !link.is_leader());
+        let is_slow = |link: &Link| {
+            let delays = link.delay.zip(active.and_then(|active| active.delay));
+            delays.is_some_and(|(delay, active_delay)| is_clearly_slower(delay.low, active_delay.high))
+        };
+        let followers = self.iterate_alternatives().filter(|link| link.is_serving(now) && !link.is_leader());
         // A new leader has a backlog, and queries need not wait until the stream has left it.
-        let follower =
-            active.filter(|link| link.is_leader() && !self.is_embedded).and_then(|_| followers.next());
+        let follower = (active.filter(|link| link.is_leader() && !self.is_embedded)).and_then(|leader| {
+            followers.clone().find(|link| !is_slow(link) && self.selector.prefers_link(link, leader))
+        });
+        let hedges = followers.filter(|link| follower.is_none_or(|follower| follower.id != link.id));
         Routes {
             reader: follower.or(active).map(|link| link.id),
-            hedge: active.and_then(|_| followers.next()).map(|link| link.id),
+            hedge: active.and_then(|_| hedges.min_by_key(|link| is_slow(link))).map(|link| link.id),
             leader: self.get_leader_id(),
         }
     }
@@ -289,23 +288,19 @@ impl Upstream {
                 self.freshness.record_stream_start(now, frontier.position)
             }
             LinkResponse::Events { frontier, .. } => self.freshness.record_frontier(now, frontier),
-            LinkResponse::Probed { id, applied_seq } => self.freshness.record_answer(now, id, applied_seq),
-            _ => {}
-        }
-        match (response, is_active) {
-            (LinkResponse::Events { .. } | LinkResponse::StreamStarted { .. }, true) => {
-                self.watchdog.record_progress(now)
-            }
-            (LinkResponse::Status(_) | LinkResponse::Probed { .. }, true) => self.watchdog.record_status(now),
-            (&LinkResponse::Probed { id: probe_id, applied_seq }, false) => {
-                if let Some(survey) = self.survey.as_mut().filter(|survey| survey.id == probe_id) {
-                    survey.round_trip.get_or_insert(now.saturating_sub(survey.started_at));
-                }
-                self.watchdog.record_answer(now, id, probe_id, applied_seq)
+            LinkResponse::Probed { id, applied_seq, .. } => {
+                self.freshness.record_answer(now, id, applied_seq)
             }
             _ => {}
         }
-        self.find_link(id).map(|link| link.heard_at = now).is_some()
+        let link = self.active.iter_mut().chain(&mut self.leader_route.relay).find(|link| link.id == id);
+        let Some(link) = link.or_else(|| self.standbys.find_link(id)) else { return false };
+        link.heard_at = now;
+        self.selector.record_response(now, link, response);
+        if is_active {
+            self.selector.record_stream_response(now, link, response);
+        }
+        true
     }
 
     /// Notes that link `id` has delivered a part of a large message, behind which a probe's answer would wait.
@@ -314,7 +309,7 @@ impl Upstream {
             link.heard_at = now;
         }
         if self.get_active_id() == Some(id) {
-            self.watchdog.record_progress(now);
+            self.selector.record_progress(now);
         }
     }
 
@@ -328,7 +323,7 @@ impl Upstream {
     ) {
         if let Some(relay) = self.leader_route.relay.as_mut().filter(|relay| relay.id == id) {
             return match status.cluster_id == self.binding.get_cluster_id() {
-                true => relay.record_status(now, status),
+                true => relay.record_status(status),
                 false => relay.mark_foreign(),
             };
         }
@@ -377,9 +372,13 @@ impl Upstream {
                 outputs,
             );
         }
-        self.standbys.record_name(id, &status.node.name);
-        if let Some(link) = self.find_link(id) {
-            link.record_status(now, status);
+        let link = self.active.as_mut().filter(|link| link.id == id);
+        if let Some(link) = link.or_else(|| self.standbys.find_link(id)) {
+            if link.status.is_none() {
+                self.statistics.add_node(&status.node.name);
+            }
+            link.record_status(status);
+            self.selector.record_status(now, link, is_active);
         }
     }
 
@@ -418,14 +417,6 @@ impl Upstream {
         }
     }
 
-    /// Follows the active node's advice to move to the member `name`.
-    pub fn handle_advice(&mut self, now: Duration, name: &NodeName) {
-        let mut members = self.get_active_status().into_iter().flat_map(|status| &status.node.members);
-        let target =
-            members.find(|member| member.name == *name).and_then(|member| self.standbys.find_target(member));
-        self.advice = target.map(|target| (target.clone(), now + ADVICE_LIFETIME));
-    }
-
     /// Closes link `id`, if it is one of these links.
     pub fn close_link(&mut self, now: Duration, id: LinkId, outputs: &mut OutputQueue) {
         self.standbys.close_link(now, id, outputs);
@@ -437,29 +428,67 @@ impl Upstream {
                 silence_ms,
                 "lost the link to the node that streams events"
             );
+            if let Some(status) = &link.status {
+                self.statistics.count_change(&status.node.name, Cause::Closed.get_label());
+            }
             outputs.close_link(id);
             self.outgoing.clear();
             self.failed_target = Some(link.target);
         }
     }
 
-    /// Returns when [`Self::check_stream`] is due.
+    /// Returns when [`Self::check_paths`] is due.
     pub fn get_next_check_time(&self) -> Option<Duration> {
         let has_choice = self.active.is_some() && self.standbys.iterate_targets().nth(1).is_some();
-        has_choice.then(|| self.watchdog.get_next_check_time())
+        has_choice.then(|| self.selector.get_next_check_time())
     }
 
-    /// Compares the active node with the others, and activates one that is clearly ahead of `frontier`.
-    pub fn check_stream(&mut self, now: Duration, frontier: Option<Cursor>, outputs: &mut OutputQueue) {
-        let Some(active_id) = self.get_active_id() else { return };
-        self.extend_standby(now);
-        self.standbys.update_links(now, |_| true, outputs);
-        let mut standbys = Vec::from_iter(iterate_other_nodes(&self.standbys, self.active.as_ref()));
-        standbys.sort_by_key(|link| link.is_leader());
-        let frontier_seq = frontier.map_or(Seq(0), |frontier| frontier.position.seq);
-        if let Some(verdict) = self.watchdog.check_stream(now, (active_id, frontier_seq), &standbys, outputs)
+    /// Compares the active path, whose stream has reached `frontier`, with the others, and activates a better one.
+    pub fn check_paths(&mut self, now: Duration, frontier: Option<Cursor>, outputs: &mut OutputQueue) {
+        let Some(active) = &mut self.active else { return };
+        let mut links =
+            Vec::from_iter(self.standbys.iterate_links_mut().filter(|link| !link.has_same_node(active)));
+        links.push(active);
+        self.selector.update_delays(now, &mut links);
+        for link in
+            links.iter().filter(|link| self.selector.get_round_id().is_some() && !link.is_unavailable())
         {
-            self.activate_link(now, verdict, outputs);
+            if let Some((status, delay)) = link.status.as_ref().zip(link.delay) {
+                self.statistics.delays.insert(status.node.name.clone(), Some(delay.high));
+            }
+        }
+
+        let frontier_seq = frontier.map_or(Seq(0), |frontier| frontier.position.seq);
+        let standbys = iterate_other_nodes(&self.standbys, Some(active));
+        let verdict = self.selector.check_paths(now, active, frontier_seq, standbys);
+        // No path can be clearly faster than the embedding node while that has almost no delay.
+        let is_optimal = active.target == LinkTarget::Local
+            && !self.selector.is_stream_quiet()
+            && active.delay.is_none_or(|delay| !is_clearly_slower(delay.high, Duration::ZERO));
+        if !is_optimal && self.selector.get_round_id().is_some() {
+            self.extend_standby(now);
+            self.standbys.update_links(now, |_| true, outputs);
+        }
+        match verdict {
+            Some(verdict) => self.activate_link(now, verdict, outputs),
+            None => self.send_probes(now, !is_optimal, outputs),
+        }
+    }
+
+    /// Sends the current round's probe on the links that carry data, and with `includes_standbys` on those to all
+    /// other nodes.
+    fn send_probes(&mut self, now: Duration, includes_standbys: bool, outputs: &mut OutputQueue) {
+        let Some((active, round_id)) = self.active.as_mut().zip(self.selector.get_round_id()) else { return };
+        active.send_probe(now, round_id, outputs);
+        let is_urgent = self.selector.is_stream_quiet() || active.is_unavailable();
+        let standbys = self
+            .standbys
+            .iterate_links_mut()
+            .filter(|link| link.is_leader() || (includes_standbys && !link.has_same_node(active)));
+        let standbys = standbys.filter(|link| is_urgent || (link.status.is_some() && !link.is_unavailable()));
+        // A relay takes no request before the leader's first status.
+        for link in standbys.chain(self.leader_route.relay.as_mut().filter(|relay| relay.is_leader())) {
+            link.send_probe(now, round_id, outputs);
         }
     }
 
@@ -468,19 +497,31 @@ impl Upstream {
         if let Some(link) = self.active.as_ref().filter(|link| link.has_timed_out(now)) {
             self.close_link(now, link.id, outputs);
         }
-        self.advice.take_if(|(_, expires_at)| now >= *expires_at);
-        self.update_survey(now, outputs);
+        let is_unavailable = self.active.as_ref().is_some_and(Link::is_unavailable);
+        if is_unavailable && self.unavailable_since.is_none() {
+            self.selector.extend_probing(now);
+            self.selector.start_round(now);
+            self.standbys.update_links(now, |_| true, outputs);
+            self.send_probes(now, true, outputs);
+        }
+        self.unavailable_since = is_unavailable.then(|| self.unavailable_since.unwrap_or(now));
+        if self.needs_measurement(now) {
+            self.selector.extend_probing(now);
+        }
         if let Some(verdict) = self.choose_replacement(now) {
             self.activate_link(now, verdict, outputs);
         }
         let serving_link = self.active.as_ref().filter(|link| link.is_serving(now));
         let epoch = frontier.map(|frontier| frontier.epoch);
-        self.leader_route.update_route(now, self.standbys.iterate_links(), serving_link, epoch, outputs);
+        let standbys = self.standbys.iterate_links();
+        if let Some(leader) = self.leader_route.update_route(now, standbys, serving_link, epoch, outputs) {
+            self.statistics.count_change(&leader, RELAYED_LABEL);
+        }
 
         let leader_link = self.standbys.iterate_links().find(|link| self.get_leader_id() == Some(link.id));
         let (leader_target, home_target) =
             (leader_link.map(|link| link.target.clone()), self.get_home_target());
-        let needs_all = leader_target.is_none() || !self.is_healthy(now) || now < self.standby_until;
+        let needs_all = leader_target.is_none() || !self.is_serving(now) || now < self.standby_until;
         self.linked_to_all_since = needs_all.then(|| self.linked_to_all_since.unwrap_or(now));
         let is_needed = |target: &LinkTarget| {
             needs_all || [&leader_target, &home_target].iter().any(|needed| needed.as_ref() == Some(target))
@@ -488,103 +529,70 @@ impl Upstream {
         self.standbys.update_links(now, is_needed, outputs);
     }
 
-    fn update_survey(&mut self, now: Duration, outputs: &mut OutputQueue) {
-        if !self.active.as_ref().is_some_and(|link| link.is_unavailable() || link.get_overdue_seq().is_some())
-        {
-            self.survey = None;
-        } else if self
-            .survey
-            .as_ref()
-            .is_none_or(|survey| survey.round_trip.is_none() && now >= survey.started_at + SURVEY_TIMEOUT)
-        {
-            let id = self.watchdog.allocate_probe_id();
-            self.survey = Some(Survey { id, started_at: now, round_trip: None });
-            self.standbys.update_links(now, |_| true, outputs);
-            for link in self.iterate_alternatives() {
-                outputs.push(Output::Send { link: link.id, requests: vec![LinkRequest::Probe { id }] });
-            }
-        }
+    /// Returns whether a decision awaits probes, even if the shard has no traffic.
+    fn needs_measurement(&self, now: Duration) -> bool {
+        let is_awaited = |link: &Link| match self.is_embedded {
+            true => self.get_home_target().as_ref() == Some(&link.target),
+            false => link.delay.is_none(),
+        };
+        let mut links = self.active.iter().chain(self.iterate_alternatives());
+        self.leader_route.is_comparing() || links.any(|link| link.is_serving(now) && is_awaited(link))
     }
 
     fn activate_link(&mut self, now: Duration, Verdict { link, cause }: Verdict, outputs: &mut OutputQueue) {
         let link = self.standbys.take_link(link).expect("a replacement is a standby link");
-        if self.active.is_some() || self.failed_target.is_some() {
-            let from = self.active.as_ref().and_then(Link::get_node_name);
-            let silence_ms =
-                self.active.as_ref().map(|link| now.saturating_sub(link.heard_at).as_millis() as u64);
-            tracing::info!(from, to = link.get_node_name(), cause, silence_ms, "moving the event stream");
+        let previous = self.active.as_ref();
+        if previous.is_some() || self.failed_target.is_some() {
+            let get_delay_ms = |link: &Link| link.delay.map(|delay| delay.high.as_millis() as u64);
+            tracing::info!(
+                from = previous.and_then(Link::get_node_name),
+                to = link.get_node_name(),
+                cause = cause.get_label(),
+                from_delay_ms = previous.and_then(get_delay_ms),
+                to_delay_ms = get_delay_ms(&link),
+                silence_ms = previous.map(|link| now.saturating_sub(link.heard_at).as_millis() as u64),
+                "moving the event stream"
+            );
         }
+        if let Some(status) = previous.and_then(|link| link.status.as_ref()) {
+            self.statistics.count_change(&status.node.name, cause.get_label());
+        }
+        self.selector.record_move(now, previous, cause);
         // A link streams only once, so the previous one is of no further use.
         if let Some(previous) = self.active.replace(link) {
             outputs.close_link(previous.id);
         }
-        (self.advice, self.failed_target, self.survey) = (None, None, None);
+        (self.failed_target, self.unavailable_since) = (None, None);
         self.outgoing.clear();
-        self.watchdog.reset(now);
     }
 
-    /// Returns the node that the shard moves to although its node is healthy: the embedding or the advised one.
+    /// Returns the embedding node, if there is one and the stream is elsewhere.
     fn get_home_target(&self) -> Option<LinkTarget> {
-        let advised_target = self.advice.as_ref().map(|(target, _)| target.clone());
-        let target = if self.is_embedded { Some(LinkTarget::Local) } else { advised_target };
-        target.filter(|target| self.active.as_ref().is_none_or(|link| link.target != *target))
+        let is_remote = self.active.as_ref().is_none_or(|link| link.target != LinkTarget::Local);
+        (self.is_embedded && is_remote).then_some(LinkTarget::Local)
     }
 
-    /// Follows what the nodes state. Only the watchdog draws a conclusion from a node's silence.
+    /// Returns the best standby link that serves, if the active link has closed or its node does not serve.
     fn choose_replacement(&self, now: Duration) -> Option<Verdict> {
-        let Some(active) = &self.active else {
-            return self.choose_standby(now, None).map(|link| Verdict { link, cause: "the link closed" });
+        let (cause, asked_at) = match self.active {
+            Some(_) => (Cause::Unavailable, self.unavailable_since?),
+            None => (Cause::Closed, Duration::ZERO),
         };
-        let (link, cause) = if active.is_unavailable() {
-            (self.choose_standby(now, None)?, "the node does not serve")
-        } else if let Some(overdue_seq) = active.get_overdue_seq() {
-            // On a long link, a follower lags whenever TCP resends a segment.
-            let Survey { started_at, round_trip, .. } = self.survey.as_ref()?;
-            round_trip.filter(|&round_trip| now >= *started_at + round_trip * ROUND_TRIP_COUNT)?;
-            (self.choose_standby(now, Some(overdue_seq))?, "the node lags behind most others")
-        } else {
-            let home_target = self.get_home_target()?;
-            let link = self
-                .standbys
-                .iterate_links()
-                .find(|link| link.target == home_target && link.is_healthy(now))?;
-            let (delay, cause) = match self.is_embedded {
-                true => (RETURN_DELAY, "the embedding node is ready"),
-                false => (Duration::ZERO, "the node advised it"),
-            };
-            (link.ready_since.filter(|&since| now >= since + delay).map(|_| link.id)?, cause)
-        };
-        Some(Verdict { link, cause })
-    }
-
-    /// Returns the best standby link that serves. With `required_seq`, its node is healthy and has applied that.
-    fn choose_standby(&self, now: Duration, required_seq: Option<Seq>) -> Option<LinkId> {
-        let mut links = Vec::from_iter(self.iterate_alternatives());
-        links.sort_by_key(|link| {
-            (
-                self.failed_target.as_ref() == Some(&link.target),
-                link.is_leader() && link.target != LinkTarget::Local,
-            )
-        });
-        let asked_at = self.survey.as_ref().map_or(Duration::ZERO, |survey| survey.started_at);
+        let mut links = self.selector.rank_standbys(now, self.iterate_alternatives());
+        links.sort_by_key(|link| self.failed_target.as_ref() == Some(&link.target));
         let has_answered = |link: &Link| link.status.is_some() && link.heard_at >= asked_at;
-        let preferred_link =
-            links.iter().find(|link| match link.status.as_ref().filter(|_| has_answered(link)) {
-                Some(status) => link.is_healthy(now) && Some(status.node.applied_seq) >= required_seq,
-                None => now < link.opened_at.max(asked_at) + PREFERENCE_TIMEOUT,
-            });
-        match preferred_link {
-            Some(link) => has_answered(link).then_some(link.id),
-            None if required_seq.is_some() => None,
-            None => links.iter().find(|link| link.is_serving(now) && has_answered(link)).map(|link| link.id),
-        }
+        let link = links.into_iter().find(|link| match has_answered(link) {
+            true => link.is_serving(now),
+            false => now < link.opened_at.max(asked_at) + PREFERENCE_TIMEOUT,
+        })?;
+        has_answered(link).then_some(Verdict { link: link.id, cause })
     }
 
     fn iterate_links(&self) -> impl Iterator<Item = &Link> {
         self.active.iter().chain(self.standbys.iterate_links())
     }
 
-    fn iterate_alternatives(&self) -> impl Iterator<Item = &Link> {
+    fn iterate_alternatives(&self) -> impl Iterator<Item = &Link> + Clone {
         iterate_other_nodes(&self.standbys, self.active.as_ref())
     }
 
@@ -598,10 +606,6 @@ impl Upstream {
 fn iterate_other_nodes<'a>(
     standbys: &'a StandbyLinks,
     active: Option<&'a Link>,
-) -> impl Iterator<Item = &'a Link> {
-    standbys.iterate_links().filter(move |link| {
-        active.is_none_or(|active| {
-            link.target != active.target && link.get_node_name() != active.get_node_name()
-        })
-    })
+) -> impl Iterator<Item = &'a Link> + Clone {
+    standbys.iterate_links().filter(move |link| active.is_none_or(|active| !link.has_same_node(active)))
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::MemberStatus;
-use curlew_types::NodeName;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -19,8 +18,6 @@ struct Candidate {
     target: LinkTarget,
     /// Whether it comes from the configuration rather than from a node's member list.
     is_configured: bool,
-    /// The name in its last status. A configured address need not be the one in the member list.
-    name: Option<NodeName>,
     link: Option<Link>,
     reconnect_at: Duration,
 }
@@ -38,7 +35,7 @@ impl StandbyLinks {
         };
         targets.shuffle(rng);
         let create_candidate =
-            |target| Candidate { target, is_configured: true, name: None, link: None, reconnect_at: now };
+            |target| Candidate { target, is_configured: true, link: None, reconnect_at: now };
         Self { candidates: targets.into_iter().map(create_candidate).collect() }
     }
 
@@ -49,6 +46,13 @@ impl StandbyLinks {
     /// Returns the links that are not foreign.
     pub fn iterate_links(&self) -> impl Iterator<Item = &Link> + Clone {
         self.candidates.iter().filter_map(|candidate| candidate.link.as_ref()).filter(|link| !link.is_foreign)
+    }
+
+    pub fn iterate_links_mut(&mut self) -> impl Iterator<Item = &mut Link> {
+        self.candidates
+            .iter_mut()
+            .filter_map(|candidate| candidate.link.as_mut())
+            .filter(|link| !link.is_foreign)
     }
 
     pub fn has_foreign_link(&self) -> bool {
@@ -72,23 +76,6 @@ impl StandbyLinks {
 
     fn find_candidate(&mut self, id: LinkId) -> Option<&mut Candidate> {
         self.candidates.iter_mut().find(|candidate| candidate.link.as_ref().is_some_and(|link| link.id == id))
-    }
-
-    /// Notes that link `id`, if it is one of these, has reached the node `name`.
-    pub fn record_name(&mut self, id: LinkId, name: &NodeName) {
-        if let Some(candidate) = self.find_candidate(id) {
-            candidate.name = Some(name.clone());
-        }
-    }
-
-    /// Returns the preferred address of `member`.
-    pub fn find_target(&self, member: &MemberStatus) -> Option<&LinkTarget> {
-        let is_member = |candidate: &&Candidate| match (&candidate.name, &candidate.target) {
-            (Some(name), _) => *name == member.name,
-            (None, LinkTarget::Remote(address)) => **address == member.peer_address,
-            (None, LinkTarget::Local) => false,
-        };
-        self.candidates.iter().find(is_member).map(|candidate| &candidate.target)
     }
 
     /// Removes link `id` for another use. The next update opens a new one.
@@ -144,8 +131,7 @@ impl StandbyLinks {
         let configured_count = self.candidates.iter().filter(|candidate| candidate.is_configured).count();
         for target in targets {
             let index = rng.random_range(configured_count..=self.candidates.len());
-            let candidate =
-                Candidate { target, is_configured: false, name: None, link: None, reconnect_at: now };
+            let candidate = Candidate { target, is_configured: false, link: None, reconnect_at: now };
             self.candidates.insert(index, candidate);
         }
     }
