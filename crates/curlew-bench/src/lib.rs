@@ -24,6 +24,7 @@ mod goodput;
 pub mod history;
 mod interference;
 mod latency;
+mod link_load;
 mod live_queries;
 mod measure;
 mod mix;

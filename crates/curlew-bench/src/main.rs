@@ -143,6 +143,9 @@ struct Arguments {
     /// The standalone gateways to start [default: none up to 72,000 connections].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     gateways: Option<u32>,
+    /// Measures the nodes alone: each worker is a gateway, and its clients have no sockets.
+    #[arg(long, conflicts_with_all = ["gateways", "peer"])]
+    link_load: bool,
     /// A new directory in which the nodes' data and logs are kept [default: a temporary one].
     #[arg(long, value_name = "DIR", conflicts_with = "url")]
     data_dir: Option<PathBuf>,
@@ -371,6 +374,14 @@ impl Arguments {
                 matches!(profile, Some(Profile::Capacity | Profile::National)),
             ),
             ("--board-rows", self.board_rows.is_some(), profile == Some(Profile::LiveQueries)),
+            (
+                "--link-load",
+                self.link_load,
+                matches!(
+                    profile,
+                    Some(Profile::National | Profile::Capacity | Profile::Peak | Profile::LiveQueries)
+                ),
+            ),
             ("--table-access", self.table_access, profile.is_some()),
             ("--node-argument", !self.node_argument.is_empty(), !is_fan_out),
             ("--writes-per-s", self.writes_per_s.is_some(), profile == Some(Profile::MaxWrites)),
@@ -448,6 +459,7 @@ impl Arguments {
             multiple: self.multiple.unwrap_or(1.0),
             fault_times_file: self.fault_times_file.clone(),
             has_table_access: self.table_access,
+            is_link_load: self.link_load,
             worker_count: self.workers,
             host_addresses: self.remote_workers.clone(),
             shows_progress: true,

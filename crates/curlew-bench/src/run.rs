@@ -199,7 +199,13 @@ impl<'a> Run<'a> {
         let growth = MemoryGrowth::start(client_process_ids);
         // Retries of a failed step would only delay the search.
         let retries_overloaded = workload.shape != LoadShape::WriteSearch;
-        workers.run_phase("connecting", Command::Connect { retries_overloaded }).await?;
+        let peer_addresses = if workload.is_link_load {
+            let (_, leader) = access.wait_for_leader().await?;
+            Some(leader.members.into_iter().map(|member| member.peer_address).collect())
+        } else {
+            None
+        };
+        workers.run_phase("connecting", Command::Connect { retries_overloaded, peer_addresses }).await?;
         let hot_room = connect_hot_room(workload, clock, &access, &client_urls).await?;
         let rss_bytes_per_connection = growth.measure_bytes_per_connection(workload.count_sockets());
 
@@ -251,7 +257,7 @@ impl<'a> Run<'a> {
             hot_room,
             interference,
             rss_bytes_per_connection,
-            endpoint_count: client_urls.len(),
+            endpoint_count: if workload.is_link_load { 1 } else { client_urls.len() },
         })
     }
 

@@ -98,6 +98,7 @@ pub struct Summary {
     pub connection_count: u32,
     pub worker_count: u32,
     pub multiple: Option<f64>,
+    pub measures_nodes_only: Option<bool>,
     pub violation_count: u64,
     pub unchecked_count: u64,
     pub late_share: Option<f64>,
@@ -301,6 +302,7 @@ impl Summary {
                 .map(|times_us| times_us.end.saturating_sub(times_us.start))
                 .max()
                 .map(convert_to_ms),
+            measures_nodes_only: workload.is_link_load.then_some(true),
             seed: workload.seed,
             start_unix_s: plan.measured_us.start as f64 / 1e6,
             multiple: (is_capacity || workload.multiple != 1.0).then_some(workload.multiple),
@@ -381,7 +383,7 @@ impl Summary {
             rss_bytes_per_connection: observations.rss_bytes_per_connection,
             gateway_rss_bytes_per_connection: observations
                 .gateway_rss_bytes
-                .map(|bytes| bytes / u64::from(workload.count_sockets())),
+                .and_then(|bytes| bytes.checked_div(workload.count_sockets().into())),
             memory_trends: list_memory_trends(observations, &interval_us),
             hot_listener_count: workload.hot_room.as_ref().map(|spec| spec.listener_count),
             generator_cores: observations.generator.compute_core_count(&interval_us),

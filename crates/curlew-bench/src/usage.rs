@@ -83,10 +83,9 @@ impl MemoryGrowth {
 
     /// Divides the growth since the start among `connection_count` connections.
     pub fn measure_bytes_per_connection(&self, connection_count: u32) -> Option<u64> {
-        Some(
-            sum_rss_bytes(&self.process_ids)?.saturating_sub(self.start_rss_bytes?)
-                / u64::from(connection_count),
-        )
+        sum_rss_bytes(&self.process_ids)?
+            .saturating_sub(self.start_rss_bytes?)
+            .checked_div(connection_count.into())
     }
 }
 

@@ -94,6 +94,8 @@ pub struct Workload {
     pub hot_room: Option<BroadcastSpec>,
     /// Whether the access rule of the zones' rooms reads two tables, instead of naming a role.
     pub has_table_access: bool,
+    /// Whether each worker is a gateway, whose clients have no sockets.
+    pub is_link_load: bool,
     /// The number of workers, or `None` for as many as the rate and the connections need.
     pub worker_count: Option<u32>,
     /// The `curlew-bench` binary, to run each worker as a process of it. `None` runs them as threads.
@@ -130,6 +132,7 @@ impl Workload {
             shape: LoadShape::Steady,
             hot_room: None,
             has_table_access: false,
+            is_link_load: false,
             worker_count: None,
             worker_program: None,
             host_addresses: Vec::new(),
@@ -188,7 +191,7 @@ impl Workload {
         };
         let for_rate =
             ((peak_calls_per_s / WORKER_RATE_UNIT_PER_S).sqrt().ceil() as u32).min(MAX_WORKERS_FOR_RATE);
-        let for_sockets = self.connection_count.div_ceil(MAX_SOCKETS_PER_PROCESS);
+        let for_sockets = self.count_worker_sockets().div_ceil(MAX_SOCKETS_PER_PROCESS);
         self.worker_count
             .unwrap_or(for_rate.max(for_sockets).max(self.host_addresses.len() as u32))
             .clamp(1, self.count_dashboards().max(1))
@@ -204,9 +207,14 @@ impl Workload {
         }
     }
 
+    fn count_worker_sockets(&self) -> u32 {
+        if self.is_link_load { 0 } else { self.connection_count }
+    }
+
     /// Returns the sockets of all clients, the hot room's listeners included.
     pub fn count_sockets(&self) -> u32 {
-        self.connection_count.saturating_add(self.hot_room.as_ref().map_or(0, |spec| spec.listener_count))
+        self.count_worker_sockets()
+            .saturating_add(self.hot_room.as_ref().map_or(0, |spec| spec.listener_count))
     }
 
     /// Checks the parameters, and returns the dataset's for a run that is seeded at `now_ms`.
@@ -219,7 +227,7 @@ impl Workload {
                 "connections is {connection_count}, expected {MIN_CONNECTION_COUNT} to {MAX_CONNECTION_COUNT}"
             ),
         )?;
-        self.build_pool_options().check_socket_count(connection_count)?;
+        self.build_pool_options().check_socket_count(self.count_worker_sockets())?;
         self.hot_room.iter().try_for_each(|spec| spec.check_limits(self.duration))?;
         require_option(!self.duration.is_zero(), "the duration is 0, expected more".to_owned())?;
         if let LoadShape::Overload(Overload { sustained_calls_per_s: Some(sustained), .. }) = self.shape {

@@ -175,6 +175,18 @@ fn national_delivers_positions_to_customers_through_the_leaders_death() {
 }
 
 #[test]
+fn a_link_load_gets_every_answer_through_the_death_of_a_node() {
+    for (arguments, late_share_name) in [
+        ("national --scale 0.001 --rows 5000 --multiple 4 --workers 2", "late_share_tracking"),
+        (&format!("live-queries {SMALL_SIZE} --calls-per-s 500 --worker-processes"), "watch_late_share"),
+    ] {
+        let summary = run_benchmark(&format!("{arguments} --link-load --duration-s 3 --nodes 3"));
+        assert_eq!((&summary["crash_count"], &summary["gap_count"]), (&1.into(), &0.into()), "{summary}");
+        assert!(summary["measures_nodes_only"] == true && summary[late_share_name].is_number(), "{summary}");
+    }
+}
+
+#[test]
 fn a_paused_leader_is_a_fault_with_late_seconds() {
     let summary = run_benchmark(&format!(
         "peak {SMALL_SIZE} --calls-per-s 500 --duration-s 4 --nodes 3 --kills 1 --pause-s 1"

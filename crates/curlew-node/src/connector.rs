@@ -6,6 +6,7 @@ use std::sync::Arc;
 use curlew_gateway::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkTarget};
 use curlew_protocol::codec::{CodecError, encode_link_message, take_link_message};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
+use curlew_types::{ClusterSecret, NodeName};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +21,7 @@ use crate::transport::{Connection, MessageSender, PolledConnection, TransportCon
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 16;
+const LINK_VERSION: u8 = 17;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {
@@ -29,6 +30,12 @@ pub(crate) struct NodeConnector {
     pub transport_config: TransportConfig,
     /// Learns the nodes' addresses, if the gateway has only a gateway credential.
     pub node_authority: Option<Arc<NodeAuthority>>,
+}
+
+/// Returns the connector of the standalone gateway `name`, for a program that runs a gateway's core itself.
+pub fn create_remote_connector(name: NodeName, secret: ClusterSecret) -> Arc<dyn Connector> {
+    let transport_config = TransportConfig::new(name, secret);
+    Arc::new(NodeConnector { local_node: None, transport_config, node_authority: None })
 }
 
 impl Connector for NodeConnector {

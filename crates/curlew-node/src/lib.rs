@@ -28,6 +28,7 @@ mod token_checks;
 pub mod transport;
 mod workers;
 
+pub use connector::create_remote_connector;
 pub use link_identities::WireRequest;
 pub use logging::finish_logging;
 pub use options::{GatewayOptions, NodeOptions};

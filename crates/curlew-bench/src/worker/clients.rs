@@ -2,12 +2,13 @@
 //!
 //! They are polled by one task, each with its own waker, so that a call costs no task switch.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::fmt;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Poll, Wake, Waker};
+use std::task::{Poll, Waker};
 
 use curlew_client::{
     ConnectionState, CoreConfig, Driver, Notification, Reply, RequestId, RoomEvent, SubscriptionItem,
@@ -20,6 +21,7 @@ use super::calls::{
     decode_event, decode_outcome, decode_read, encode_read, encode_write, is_caused_by_fault,
 };
 use super::link::Link;
+use super::ready_signal::ReadySignal;
 use super::traffic::{Action, ScheduledAction};
 use super::{Counters, MAX_OPENING_COUNT, Partition, WorkerResults};
 use crate::clock::Clock;
@@ -30,6 +32,7 @@ use crate::history::{
     Change, ClientId, Delivery, EventCache, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome,
     Read, ReadTarget, Write,
 };
+use crate::link_load::{MemoryClient, WorkerGateway};
 use crate::live_queries::watcher::Watcher;
 use crate::measure::{LATE_THRESHOLD_US, SLOT_US};
 use crate::search::MAX_WRITE_P99_US;
@@ -40,22 +43,6 @@ const PAGE_HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_m
 const MAX_ANOMALY_COUNT: usize = 1_000;
 /// The deliveries of one event reach a worker within fewer records than this, unless a listener resumes.
 const CACHED_RECORD_COUNT: usize = 1 << 13;
-
-/// Queues a connection's index when its socket or timer is ready. Each index is queued at most once.
-struct ReadySignal {
-    index: usize,
-    is_queued: AtomicBool,
-    queue: mpsc::UnboundedSender<usize>,
-}
-
-impl Wake for ReadySignal {
-    fn wake(self: Arc<Self>) {
-        if !self.is_queued.swap(true, Ordering::AcqRel) {
-            // The receiver is gone only when the worker has ended.
-            let _ = self.queue.send(self.index);
-        }
-    }
-}
 
 struct PendingCall {
     kind: CallKind,
@@ -136,6 +123,8 @@ pub struct Clients {
     partition: Partition,
     access: ClusterAccess,
     valkey_pool: Option<Arc<ConnectionPool>>,
+    /// With `--link-load`, the gateway of all these clients.
+    pub gateway: Option<Rc<RefCell<WorkerGateway>>>,
     ready_queue: mpsc::UnboundedSender<usize>,
     /// In order of their client ids.
     connections: Vec<Connection>,
@@ -174,6 +163,7 @@ impl Clients {
                 .as_ref()
                 .map(|valkey| ConnectionPool::open(valkey, partition.index as usize).into()),
             access,
+            gateway: None,
             ready_queue,
             connections: Vec::new(),
             locations: Vec::new(),
@@ -200,18 +190,23 @@ impl Clients {
     ) -> Result<(), CallError> {
         let index = self.connections.len();
         assert_eq!(index, self.partition.get_offset(client), "clients are added in order");
-        let node_index = (index + self.partition.index as usize) % self.access.endpoints.urls().len();
+        let endpoint_count = if self.gateway.is_some() { 1 } else { self.access.endpoints.urls().len() };
+        let node_index = (index + self.partition.index as usize) % endpoint_count;
         let config = CoreConfig {
             first_endpoint_index: Some(node_index),
             retries_overloaded,
             heartbeat_interval: (role == "dispatcher").then_some(PAGE_HEARTBEAT_INTERVAL),
             ..CoreConfig::default()
         };
-        let signal =
-            Arc::new(ReadySignal { index, is_queued: false.into(), queue: self.ready_queue.clone() });
+        let signal = Arc::new(ReadySignal::new(index, self.ready_queue.clone()));
         let waker = Waker::from(signal.clone());
         let link = match &self.valkey_pool {
             Some(pool) => Link::Valkey(ValkeyLink::new(pool.clone(), index, subject, waker.clone())),
+            None if let Some(gateway) = &self.gateway => Link::Memory(MemoryClient::new(
+                gateway.clone(),
+                self.access.mint_token(&subject, role),
+                config,
+            )),
             None => {
                 let token = TokenSource::Fixed(self.access.mint_token(&subject, role));
                 let endpoints = self.access.build_client_endpoints(self.partition.index, index);
@@ -336,9 +331,9 @@ impl Clients {
     /// Makes connection `index` watch the query of each of its rooms.
     pub fn start_watches(&mut self, index: usize, board_row_count: u32) -> Result<(), CallError> {
         let connection = &mut self.connections[index];
-        let Link::Curlew(driver) = &mut connection.link else { unreachable!("the peer has no watches") };
-        let (now, rooms) = (driver.now(), &connection.listener.rooms);
-        connection.watcher = Watcher::start(driver.core_mut(), now, rooms, board_row_count)?.map(Box::new);
+        let (core, now) = connection.link.get_core().expect("the peer runs no profile with watches");
+        connection.watcher =
+            Watcher::start(core, now, &connection.listener.rooms, board_row_count)?.map(Box::new);
         connection.waker.wake_by_ref();
         Ok(())
     }
@@ -352,12 +347,10 @@ impl Clients {
     /// Asks for the cursor of the watches that are not known to have reached `seq`, and counts their clients.
     pub fn probe_watches(&mut self, seq: Seq) -> usize {
         let behind = self.connections.iter_mut().filter_map(|Connection { link, watcher, waker, .. }| {
-            let Link::Curlew(driver) = link else { return None };
-            Some((driver, watcher.as_mut().filter(|watcher| !watcher.has_reached(seq))?, waker))
+            Some((watcher.as_mut().filter(|watcher| !watcher.has_reached(seq))?, link.get_core()?, waker))
         });
-        for (driver, watcher, waker) in behind.take(MAX_OPENING_COUNT) {
-            let now = driver.now();
-            watcher.send_probe(driver.core_mut(), now);
+        for (watcher, (core, now), waker) in behind.take(MAX_OPENING_COUNT) {
+            watcher.send_probe(core, now);
             waker.wake_by_ref();
         }
         self.count_watchers_behind(seq)
@@ -371,7 +364,7 @@ impl Clients {
     pub fn finish(mut self) -> WorkerResults {
         for index in 0..self.connections.len() {
             let event_count =
-                self.connections[index].link.get_core().map_or(0, |core| core.ignored_event_count());
+                self.connections[index].link.get_core().map_or(0, |(core, _)| core.ignored_event_count());
             if event_count > 0 {
                 self.record_anomaly(
                     index,
@@ -395,7 +388,7 @@ impl Clients {
 
     /// Sends what the connection has queued, and records everything that it has received.
     pub fn poll_connection(&mut self, index: usize) {
-        self.connections[index].signal.is_queued.store(false, Ordering::Release);
+        self.connections[index].signal.mark_dequeued();
         loop {
             let connection = &mut self.connections[index];
             if connection.is_away {
@@ -432,7 +425,7 @@ impl Clients {
             },
             Notification::Joined { id, .. } if connection.probe == Some(id) => {
                 connection.probe = None;
-                if let Some(core) = connection.link.get_core() {
+                if let Some((core, _)) = connection.link.get_core() {
                     core.leave(id);
                 }
             }
@@ -462,12 +455,13 @@ impl Clients {
             Notification::State(ConnectionState::Reconnecting { .. }) => {
                 // Resent calls may be answered before `Connected`, which waits for the rooms to resume.
                 connection.node =
-                    connection.link.get_core().map_or(0, |core| core.endpoint_index()) as NodeIndex;
+                    connection.link.get_core().map_or(0, |(core, _)| core.endpoint_index()) as NodeIndex;
                 connection.start_outage(OutageCause::Server, now_us);
             }
             Notification::Watches { live_cursor, items } => {
                 let live_seq = live_cursor.map(|cursor| cursor.position.seq);
-                if let (Some(watcher), Some(core)) = (&mut connection.watcher, connection.link.get_core())
+                if let (Some(watcher), Some((core, _))) =
+                    (&mut connection.watcher, connection.link.get_core())
                     && let Err(description) = watcher.record_items(core, live_seq, items, now_us)
                 {
                     self.record_anomaly(index, format_args!("{description}"));

@@ -43,6 +43,8 @@ pub(crate) enum Command {
     ReserveHistory(LoadStep),
     Connect {
         retries_overloaded: bool,
+        /// With `--link-load`, the nodes of the worker's own gateway.
+        peer_addresses: Option<Vec<String>>,
     },
     SeedLiveJobs {
         live_origin_ms: u64,

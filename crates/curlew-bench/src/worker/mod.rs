@@ -7,6 +7,7 @@ pub(crate) mod calls;
 mod clients;
 mod link;
 mod messages;
+mod ready_signal;
 pub(crate) mod tables;
 mod ticks;
 pub(crate) mod traffic;
@@ -33,6 +34,7 @@ use crate::clock::{Clock, SendTimer};
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, RECOVERY_TIMEOUT};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::history::{ClientId, Outcome};
+use crate::link_load::WorkerGateway;
 use crate::pool::{Assignment, PROGRESS_INTERVAL_US, Report, WorkerContext, WorkerKind};
 use crate::workload::MAX_SOCKETS_PER_PROCESS;
 
@@ -205,7 +207,13 @@ impl Worker {
                     self.run_until(tables.seed_static_rows(&dataset)).await??;
             }
             Command::ReserveHistory(step) => self.reserve_history(&step),
-            Command::Connect { retries_overloaded } => self.connect_clients(retries_overloaded).await?,
+            Command::Connect { retries_overloaded, peer_addresses } => {
+                let name = format!("bench-{}", self.partition.index).into();
+                let create_gateway =
+                    |addresses| WorkerGateway::new(name, &self.access.secret, addresses).into();
+                self.clients.gateway = peer_addresses.map(create_gateway).map(Rc::new);
+                self.connect_clients(retries_overloaded).await?;
+            }
             Command::SeedLiveJobs { live_origin_ms } => {
                 let dataset = Arc::new(Dataset::new(DatasetSpec { live_origin_ms, ..dataset.spec.clone() }));
                 let seq = self.run_until(tables.seed_jobs(&dataset, dataset.get_live_job_ids())).await??;
@@ -380,13 +388,17 @@ impl Worker {
         let mut future = std::pin::pin!(future);
         let mut indexes = Vec::with_capacity(TURN_SIZE);
         loop {
-            if self.traffic.as_ref().is_some_and(|traffic| traffic.get_call_rate() >= MIN_TICKED_CALLS_PER_S)
-            {
+            let is_busy = |traffic: &Traffic| traffic.get_call_rate() >= MIN_TICKED_CALLS_PER_S;
+            // The runtime does not poll a gateway's links.
+            if self.clients.gateway.is_some() || self.traffic.as_ref().is_some_and(is_busy) {
                 if let Some(output) = future.as_mut().now_or_never() {
                     return Ok(output);
                 }
                 let start_us = self.ticker.wait_for_tick(self.clock);
                 self.perform_due_actions();
+                if let Some(gateway) = &self.clients.gateway {
+                    gateway.borrow_mut().run_turn();
+                }
                 // Makes the runtime poll the sockets and timers, without waiting.
                 tokio::task::yield_now().await;
                 indexes.extend(std::iter::from_fn(|| self.ready_indexes.try_recv().ok()));
