@@ -65,6 +65,8 @@ impl World {
     pub fn start_watch_load(&mut self) {
         let call_count = self.random.draw_scaled(1, 16);
         self.clients.watched_calls = (0..call_count).map(|_| WatchedCall::draw(&mut self.random)).collect();
+        // A session that mutates learns from its replies that it is behind. This one relies on its gateway.
+        self.add_session(self.list_endpoints());
         for index in 0..self.clients.sessions.len() {
             for _ in 0..self.random.random_range(0..MAX_WATCHES_PER_SESSION) {
                 self.watch_random_call(index);
