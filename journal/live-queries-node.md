@@ -1,0 +1,93 @@
+# Live queries on a node
+
+The node had to keep 200,000 watched queries current at 5,000 writes a second, and let a gateway show all of a connection's queries at one
+cursor. A slow query was to delay only its own watchers. `watch-delivery.md` covers the gateway.
+
+All figures are from one 32-core Xeon machine that other builds and tests loaded heavily. Each has its load average. Options without figures were reasoned about, and not built.
+
+## A common cursor under constant writes
+
+A result that was computed on version `v` is valid until the first write to its read set. A query that every write touches is valid at `v` alone. Two such queries that each
+run on the newest version never share a cursor.
+
+| Option | Why not |
+|---|---|
+| Rounds on one version, each of which waits for all of its reruns | One slow query sets everybody's latency. |
+| Fast rounds and slow rounds | A query of 50 ms waits for a stranger's of 400 ms. |
+| The node knows the connections, and picks a version for each | It costs a message for each watcher, and a shared query runs once for each version that was picked. |
+| **Nested levels** | Chosen. |
+
+An evaluation's level has a period of 8 ms times a power of two, and a round of one level is a round of all lower ones. A fixed grid of times would make a rare change of a slow query wait
+for a whole period, so a level's round starts on demand. The link reports an interval of validity for each result, which stays open until a message closes it.
+An untouched watch so costs nothing. An access function is a second evaluation of the same watch, so "access holds at each result" needs no mechanism of its own.
+
+Level 0 first had a fixed period too. Each of a client's consecutive mutations then took 8 to 9 ms in place of 1.5 (debug build), because it waits for its watches. A finished round
+may now be followed after 200 µs for each of its records, jobs and links. That needed one more rule: a fast job that is queued late holds its round open, or two such jobs could keep missing each other's versions.
+
+## One read set
+
+Speculation, reservations and access checks had three types. They now share one `ReadTracker`, one sorted `ReadSet`, and one check against a log of writes. Speculation still sends the tracker's
+unsorted lists in one allocation, and builds a `ReadSet` only for a reservation. Keys are 64-bit hashes with a secret seed.
+
+The old index reduced a scan to its common prefix. Keeping that as a first filter would put every scan of a time range in one bucket, so intervals are in a treap. A write *takes* the entries that it
+matches, so a hot key costs nothing while its readers wait for their reruns.
+
+Nanoseconds for each record, alternating, before and after the commit "Keep watched queries current on the node", at a load of 60 to 130:
+
+| Command | Before | After |
+|---|---|---|
+| `execute_cost 4 1000000 dispatch`: the mix | 6567, 7144, 5432, 5309, 5545, 5834 | 6443, 5840, 6218, 6114, 5619, 5761 |
+| The same: the timer burst | 5304, 5830, 4524, 4557, 5180, 5842 | 6277, 4724, 6664, 5166, 5008, 5493 |
+| `apply_cost 1000000 100000`: batches of 128 | 7078, 7544, 7304 | 7004, 7033, 7273 |
+| The same: locations | 2880, 3255, 3480 | 3145, 2946, 3194 |
+
+The differences are within the noise, which is about 15%.
+
+Dropping the widening of access verdicts to whole trees was a mistake: a small node then kept the verdicts of 149 requests, where its test demands over 200. Verdicts are widened again under memory pressure. Live queries never are.
+
+## Rooms' access checks
+
+A notice of an expired verdict must precede the later events on its link, but matching left the router's lock. Holding each version back in the router would have given joins, probes and history reads a second version to think about.
+Instead, the router's responses for a link that has asked for a check pass through the subscription machine's mailbox, behind the versions. That costs those links one thread hand-off, and
+couples them to the machine's longest step. Most of its work is therefore cut into steps of 512 items. A deploy, and a write that invalidates very many evaluations, are not.
+
+## Isolation
+
+`watch_cost contended` adds 20,000 private queries that every write invalidates, and 20 endless ones, to 200,000 drivers' lists. These are the drivers' latencies in ms:
+
+| Version | Load | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| Fair queues before the workers | 54 to 106 | 250, 277 | 408, 506 | 588, 805 |
+| At most 128 finished runs wait for the machine | 78 to 94 | 115, 27, 50, 24 | 979, 184, 1,600, 139 | 1,300, 507, 1,800, 173 |
+| Each run is also charged 25 µs | 71 to 90 | 24, 23, 20 | 59, 43, 41 | 459, 56, 52 |
+
+The wrong guess was that workers are the scarce resource. A small query runs in 13 to 19 µs, and costs the machine 26 to 34 µs, spread over the lookups in its maps and the treap. Eight workers filled the machine's mailbox,
+which is not fair. The machine's thread bounds a node at roughly 35,000 such reruns a second, by extrapolation. Sharding it is the next step, if that is ever needed.
+
+Three more changes came from tests and reviews, all model-labelled:
+
+- With three lanes, a query of 80 ms shared one worker with endless handlers, and had a p50 of 1.5 s. There are now four lanes. Queries over 200 ms still share the last.
+- The first run of a query is shared until it reads its caller. One caller's slow run so delayed the others' first results. A run that passes its lane's limit now reports that it has read its caller.
+- First runs now have one share together, so that the watches of a failed node do not queue ahead of reruns. The gain of that alone was not measured.
+
+## Results
+
+`target/release/examples/watch_cost SCENARIO`, one run each at a load of 58 to 64. One node leads and serves 16 links, without gateways. Latency runs from the write's send time.
+
+| Scenario | The node's cores | p50, ms | p99.9, ms | All first results |
+|---|--:|--:|--:|--:|
+| `idle`: 5,000 writes a second | 0.48 | | | |
+| `drivers`: also 200,000 watches, and 10,000 changes a second | 0.88 | 16 | 49 | 4.5 s |
+| `contended` | 3.30 | 19 | 59 | 8.8 s |
+| `shared`: 50,000 watchers of one query | 0.67 | 10 | 24 | 0.15 s |
+| `list`: 10,000 rows, with 100 writes a second | 0.29 | 4 | 18 | 0.06 s |
+
+Earlier runs of `drivers` had a p99.9 of 25, 61 and 245 ms, the last at a load of 100. A driver's watch takes 2.8 kB of resident memory.
+The worker computes each patch, so the list sends 21 kB a second on each link.
+
+`curlew-bench live-queries` adds gateways and clients, checks every result, and kills a follower:
+
+| Flags | Load | Watches | Changes later than 100 ms | p99.9, ms | All current after the kill |
+|---|---|--:|--:|--:|--:|
+| `--scale 0.12 --rows 800000 --gateways 2 --duration-s 30` | 61 | 31,511 | 0 | 32 | No change was late. |
+| `--scale 0.3 --rows 1000000 --gateways 5 --duration-s 24` | 158, 143 | 78,395 | 78%, 54% | 6,226, 4,768 | 11.2 s, 11.0 s |
