@@ -1,5 +1,7 @@
 # Spreading the gateways' streams over the followers
 
+The advice and the handicap that this entry describes were replaced by [measured paths](path-selection.md).
+
 ## Problem
 
 Each shard of a standalone gateway shuffled the nodes, and streamed from the first follower. Its queries go there too. With a dozen shards and

@@ -1,5 +1,7 @@
 # Moving a stream when another node is clearly ahead
 
+[Measured paths](path-selection.md) have since replaced this entry's rule for lag, and its backoff after silence.
+
 ## Problem
 
 A gateway left a silent node after 250 ms, and only then dialed another. The same fixed limit moved a stream on every retransmission of a

@@ -29,3 +29,4 @@ mod tasks;
 mod tls;
 mod verdicts;
 mod watch_frames;
+mod zones;
