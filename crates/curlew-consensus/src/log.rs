@@ -136,6 +136,10 @@ impl Log {
             let other_fork = other.forks.iter().find(|fork| fork.history == own_fork.history);
             Some((own_fork, other_fork.or((other.history == own_fork.history).then_some(own_fork))?))
         })?;
+        // A recovery committed this log's entries through `own_fork`, and a later leader may have replaced any of them.
+        if *own_fork != end && own_fork.last.term < other_fork.last.term {
+            return None;
+        }
         let shared = std::cmp::min_by_key(other_fork, own_fork, |fork| fork.last.index);
         // A later leader may have replaced the end of the log that `other` was recovered from.
         let is_shared =

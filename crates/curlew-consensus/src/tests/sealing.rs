@@ -140,6 +140,25 @@ fn missing_records_are_not_counted_once_compaction_hides_replaced_entries() {
 }
 
 #[test]
+fn missing_records_are_not_counted_if_a_later_term_may_have_replaced_a_recovered_tail() {
+    let (mut cluster, [abandoned, a, b]) = start_cluster();
+    cluster.isolate(&[abandoned]);
+    for _ in 0..10 {
+        cluster.propose(abandoned).unwrap();
+    }
+    recover_on(&mut cluster, abandoned);
+    commit_on(&mut cluster, &[abandoned], 1);
+    commit_on(&mut cluster, &[a, b], 10);
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[a, b]);
+    cluster.isolate(&[abandoned]);
+    recover_on(&mut cluster, a);
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &[abandoned]);
+    assert_eq!(readmit_member(&mut cluster, a, abandoned).unwrap().missing_record_count, None);
+}
+
+#[test]
 fn member_whose_removal_the_recovery_lost_is_sealed_and_can_be_readmitted() {
     let (mut cluster, [recovered, a, b]) = recover_beside_majority();
     assert_eq!(remove_member(&mut cluster, a, recovered), Ok(()));
