@@ -96,6 +96,8 @@ pub struct GatewayConfig {
     pub rate_limits: crate::RateLimits,
     /// Counts the connections of all shards, so no other gateway may use it.
     pub connections: Arc<crate::core::ConnectionCounter>,
+    /// The epoch that all shards follow, so no other gateway may use it.
+    pub shared_epoch: Arc<crate::core::SharedEpoch>,
     /// What `/metrics` serves. The gateway adds its own metrics, so no other gateway may use them.
     pub metrics: crate::Metrics,
 }
@@ -136,6 +138,7 @@ impl GatewayConfig {
             link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             rate_limits: crate::RateLimits::default(),
             connections: Arc::default(),
+            shared_epoch: Arc::default(),
             metrics: crate::Metrics::default(),
         }
     }

@@ -70,6 +70,7 @@ use self::rooms::{RoomKey, RoomTable};
 use self::schedule::FlushQueue;
 pub use self::schedule::WriteThread;
 use self::statistics::Statistics;
+pub use self::upstream::SharedEpoch;
 use self::upstream::Upstream;
 use self::watches::Watches;
 pub use self::watches::{WatchStreamRequest, WatchedQuery};
@@ -223,6 +224,9 @@ impl Core {
         self.now = now;
         if self.admin_links.contains_key(&link) {
             return self.handle_admin_response(link, response);
+        }
+        if self.upstream.follow_other_shards(now, &mut self.outputs) {
+            self.update_upstream();
         }
         if !self.upstream.record_response(now, link, &response) {
             return;

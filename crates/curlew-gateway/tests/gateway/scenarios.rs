@@ -151,6 +151,23 @@ fn epoch_change_ends_connections_and_never_resends_calls() {
 }
 
 #[test]
+fn shard_leaves_an_epoch_whose_successor_only_another_shard_reaches() {
+    let config = create_config(create_standalone_topology());
+    let mut lost_side = start_simulation(config.clone(), None);
+    let mut recovered_side = start_simulation(config, None);
+    recovered_side.cluster.epoch = Epoch(2);
+    check_transcript(&mut recovered_side, 500, &["unavailable epoch_changed"]);
+
+    commit_records(&mut lost_side, &["a"]);
+    check_transcript(&mut lost_side, 3_000, &["unavailable no_majority"]);
+    assert!(!lost_side.core.get_status(lost_side.now).ready);
+    lost_side.cluster.epoch = Epoch(2);
+    lost_side.run_for_ms(1_000);
+    lost_side.reconnect(0, None);
+    check_transcript(&mut lost_side, 10, &["gap a EpochChanged 1", "joined 1"]);
+}
+
+#[test]
 fn gap_that_overtakes_a_second_join_of_its_room_is_repeated_after_joined() {
     let mut simulation = start_default_simulation();
     simulation.set_capacity(0, 0);

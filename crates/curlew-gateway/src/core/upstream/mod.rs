@@ -30,6 +30,7 @@ use self::binding::{Affiliation, ClusterBinding};
 pub(crate) use self::changes::PathStatistics;
 use self::changes::{Cause, RELAYED_LABEL, Verdict};
 use self::epochs::FollowedEpoch;
+pub use self::epochs::SharedEpoch;
 use self::freshness::StreamFreshness;
 use self::leader::LeaderRoute;
 use self::link::Link;
@@ -82,7 +83,7 @@ impl Upstream {
         Self {
             is_embedded: *topology == Topology::Embedded,
             binding: ClusterBinding::default(),
-            followed_epoch: FollowedEpoch::default(),
+            followed_epoch: FollowedEpoch::new(config.shared_epoch.clone()),
             active: None,
             outgoing: Vec::new(),
             standbys: StandbyLinks::new(now, topology, rng),
@@ -334,7 +335,7 @@ impl Upstream {
             return self.ignore_node(now, id, &status.node.name, outputs);
         }
         if let Some(previous_epoch) = self.followed_epoch.review_status(&mut status) {
-            self.leave_epoch(now, previous_epoch, id, outputs);
+            self.leave_epoch(now, previous_epoch, Some(id), outputs);
         }
         let is_active = self.get_active_id() == Some(id);
         let is_authoritative = is_active || !self.is_serving(now);
@@ -394,11 +395,24 @@ impl Upstream {
         }
     }
 
+    /// Leaves an epoch whose successor another shard has met, and returns whether it has.
+    pub fn follow_other_shards(&mut self, now: Duration, outputs: &mut OutputQueue) -> bool {
+        let Some(previous_epoch) = self.followed_epoch.follow_other_shards() else { return false };
+        self.leave_epoch(now, previous_epoch, None, outputs);
+        true
+    }
+
     /// Closes the links whose nodes last served `epoch`, except `kept_id`, which has just reported its successor.
-    fn leave_epoch(&mut self, now: Duration, epoch: Epoch, kept_id: LinkId, outputs: &mut OutputQueue) {
+    fn leave_epoch(
+        &mut self,
+        now: Duration,
+        epoch: Epoch,
+        kept_id: Option<LinkId>,
+        outputs: &mut OutputQueue,
+    ) {
         let is_serving = |status: &LinkStatus| status.unavailable.is_none() && status.lineage.epoch == epoch;
         let links = (self.iterate_links().chain(&self.leader_route.relay))
-            .filter(|link| link.id != kept_id && link.status.as_deref().is_some_and(is_serving));
+            .filter(|link| Some(link.id) != kept_id && link.status.as_deref().is_some_and(is_serving));
         for id in Vec::from_iter(links.map(|link| link.id)) {
             self.close_link(now, id, outputs);
         }
