@@ -198,9 +198,10 @@ class BrowserHost(Host):
             expression = "window.closeClient?.()"
             await self.send_command(client_id, "Runtime.evaluate", expression=expression, awaitPromise=True)
         target_id = self.target_ids.pop(client_id)
-        await self.send_command(None, "Target.closeTarget", targetId=target_id)
-        while await self.send_command(None, "Target.getTargetInfo", targetId=target_id):
-            await asyncio.sleep(0.01)
+        # Chromium may keep a tab open after one request. The command fails once the tab is gone.
+        async with asyncio.timeout(3 * COMMAND_TIMEOUT_S):
+            while await self.send_command(None, "Target.closeTarget", targetId=target_id):
+                await asyncio.sleep(0.1)
 
     async def replace_client(self, client_id: str) -> None:
         choice = self.generator.random()

@@ -96,7 +96,7 @@ def check_serial_keys(history: RecoveryHistory, observations: list[Observation])
     for each in observations:
         highest_keys[each.epoch] = max(highest_keys[each.epoch], each.entry["id"])
     for each in observations:
-        if each.entry["timeMs"] > history.ready_times_ms.get(each.epoch, inf) and each.time_s > history.upgrade_s:
+        if each.entry["timeMs"] > history.ready_times_ms.get(each.epoch, inf):
             for epoch, key in highest_keys.items():
                 if epoch != each.epoch and each.entry["id"] <= key and may_follow(history, epoch, each.epoch):
                     yield Finding("serial_keys", f"epoch {epoch} has key {key}, which is not below that of {each}")

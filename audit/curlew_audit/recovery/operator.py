@@ -161,7 +161,8 @@ class RecoveryOperator:
         new_epochs = [each for each in served_epochs if each not in [*self.history.epochs, epoch]] + [epoch]
         self.history.epochs += new_epochs
         self.required_seqs[epoch] = self.inherit_requirements(parent_epoch, parent_seq) | dict.fromkeys(new_epochs, inf)
-        self.history.ready_times_ms[epoch] = time.time() * 1000
+        if time.monotonic() > self.history.upgrade_s:
+            self.history.ready_times_ms[epoch] = time.time() * 1000
         self.history.operation_counts["recoveries"] += 1
         await self.export_epoch(names, epoch)
 

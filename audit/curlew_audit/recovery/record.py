@@ -42,7 +42,7 @@ class RecoveryHistory(History):
     rival_epochs: list[tuple[str, str]] = field(default_factory=list)
     # In the order in which they started to serve.
     epochs: list[str] = field(default_factory=list)
-    # The Unix time at which each recovered epoch was seen ready. It has assigned the keys of all later entries.
+    # The Unix time at which each epoch that this release recovered was seen ready. It assigned all later keys.
     ready_times_ms: dict[str, float] = field(default_factory=dict)
     # The promises that the scenario's faults void, or for which it cannot tell the expected result.
     unchecked_promises: list[str] = field(default_factory=list)
