@@ -3,7 +3,7 @@
 The node had to keep 200,000 watched queries current at 5,000 writes a second, and let a gateway show all of a connection's queries at one
 cursor. A slow query was to delay only its own watchers. `watch-delivery.md` covers the gateway.
 
-All figures are from one 32-core Xeon machine that other builds and tests loaded heavily. Each has its load average. Options without figures were reasoned about, and not built.
+Unless marked as idle, figures are from one 32-core Xeon machine that other builds and tests loaded heavily. Each has its load average. Options without figures were reasoned about, and not built.
 
 ## A common cursor under constant writes
 
@@ -91,3 +91,9 @@ The worker computes each patch, so the list sends 21 kB a second on each link.
 |---|---|--:|--:|--:|--:|
 | `--scale 0.12 --rows 800000 --gateways 2 --duration-s 30` | 61 | 31,511 | 0 | 32 | No change was late. |
 | `--scale 0.3 --rows 1000000 --gateways 5 --duration-s 24` | 158, 143 | 78,395 | 78%, 54% | 6,226, 4,768 | 11.2 s, 11.0 s |
+| The same | 130 | 78,395 | 47% | 1,845 | 8.8 s |
+| `--rows 2000000 --duration-s 30`, three runs of 4a6b3d5 on 32 idle cores | none | 262,475 | 0.8% to 1.0%, all around the kill | | 1.5 to 1.9 s |
+
+No run had a wrong result. The runs at scale 0.3 measure a saturated machine: in the last, 40% of the rooms' events were late too.
+On the idle machine, the watches took 3.5 more cores than `peak`, which misses the target of 3. That run was not profiled. At scale 0.12, the watch workers used about 60% of the time of the new threads,
+and the subscription machine 40%. A longer period for level 0 would lower both, and would lengthen every mutation that waits for its watches.
