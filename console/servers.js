@@ -30,7 +30,7 @@ export function listOtherMembers() {
 /** A status lacks the URL of a member that is silent, so each is kept until its member is removed. @param {Status} status */
 function recordMembers(status) {
   if (status.ready || epoch === "") epoch = status.epoch;
-  for (const [name, url] of Object.entries(status.clientUrls ?? {})) memberUrls.set(name, `${url}/`);
+  for (const { name, clientUrl } of status.members) if (clientUrl) memberUrls.set(name, `${clientUrl}/`);
   for (const name of memberUrls.keys())
     if (status.ready && !status.members.some((member) => member.name === name)) memberUrls.delete(name);
 }

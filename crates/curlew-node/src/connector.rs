@@ -21,7 +21,7 @@ use crate::transport::{Connection, MessageSender, PolledConnection, TransportCon
 const TARGET_MESSAGE_BYTES: usize = 1 << 20;
 /// The first byte of every transport message of a link. It changes with any of the types that a
 /// [`LinkRequest`] or a [`LinkResponse`] holds.
-const LINK_VERSION: u8 = 17;
+const LINK_VERSION: u8 = 18;
 
 /// Opens a gateway's links.
 pub(crate) struct NodeConnector {

@@ -1,6 +1,7 @@
 //! The flags of `curlew node` and `curlew gateway`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -158,11 +159,15 @@ pub struct TlsOptions {
 
 impl NodeOptions {
     pub(crate) fn create_replica_config(&self) -> Result<ReplicaConfig, NodeError> {
-        if !self.peers.contains_key(&self.name) {
-            return Err(NodeError::NameNotInPeers(self.name.clone()));
-        }
+        let peer_address =
+            self.peers.get(&self.name).ok_or_else(|| NodeError::NameNotInPeers(self.name.clone()))?;
         let memory_bytes = self.read_memory_bytes().unwrap_or(u64::MAX);
         Ok(ReplicaConfig {
+            client_url: build_client_url(
+                &self.server.listen,
+                peer_address,
+                self.server.tls.tls_cert.is_some(),
+            ),
             zone: self.server.zone.clone(),
             max_watch_bytes: (memory_bytes / WATCH_MEMORY_DIVISOR) as usize,
             timeouts: Timeouts::with_election_timeout(Duration::from_millis(self.election_timeout_ms)),
@@ -220,6 +225,14 @@ fn parse_name(text: &str) -> Result<NodeName, String> {
     Ok(text.into())
 }
 
+/// Returns the URL of `listen_address`, with the host of `peer_address` in place of a wildcard. Port 0 has no URL.
+fn build_client_url(listen_address: &str, peer_address: &str, uses_tls: bool) -> Option<String> {
+    let (host, port) = listen_address.rsplit_once(':').filter(|(_, port)| *port != "0")?;
+    let is_wildcard = listen_address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified());
+    let host = if is_wildcard { peer_address.rsplit_once(':')?.0 } else { host };
+    Some(format!("{}://{host}:{port}", if uses_tls { "https" } else { "http" }))
+}
+
 fn parse_address(text: &str) -> Result<String, String> {
     match text.trim().rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
@@ -249,6 +262,18 @@ fn parse_peers(text: &str) -> Result<BTreeMap<NodeName, String>, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_url_takes_the_peer_host_only_for_a_wildcard() {
+        for (listen_address, uses_tls, expected) in [
+            ("10.0.0.1:7000", false, Some("http://10.0.0.1:7000")),
+            ("0.0.0.0:7000", true, Some("https://db1:7000")),
+            ("[::]:7000", false, Some("http://db1:7000")),
+            ("127.0.0.1:0", false, None),
+        ] {
+            assert_eq!(build_client_url(listen_address, "db1:7100", uses_tls).as_deref(), expected);
+        }
+    }
 
     #[test]
     fn a_peer_list_may_have_spaces_and_a_trailing_comma() {

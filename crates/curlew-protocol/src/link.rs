@@ -491,6 +491,9 @@ pub struct MemberStatus {
     pub name: NodeName,
     /// Its `HOST:PORT` for peers and gateways.
     pub peer_address: String,
+    /// The URL for clients that it reported.
+    #[serde(default)]
+    pub client_url: Option<String>,
     /// Whether it votes.
     pub voter: bool,
     /// Whether a forced recovery left it out, and it has not rejoined.

@@ -23,6 +23,8 @@ pub struct ReplicaConfig {
     pub zone: Option<Arc<str>>,
     /// The `--peers` list, with this node in it.
     pub peers: BTreeMap<NodeName, String>,
+    /// The URL for clients that the node reports to the other members.
+    pub client_url: Option<String>,
     /// Seeds everything that the replica draws. It must be secret, and differ at every start.
     pub seed: [u8; 32],
     /// The timers of consensus.
@@ -57,6 +59,7 @@ impl ReplicaConfig {
             zone: None,
             peers,
             seed,
+            client_url: None,
             timeouts: Timeouts::default(),
             log_retention_bytes: 256 << 20,
             extra_log_memory_bytes: EXTRA_LOG_MEMORY_BYTES,

@@ -12,7 +12,7 @@ use crate::{CheckpointerInput, DriverInput, ExecutorInput, Output, RouterInput, 
 
 /// The first byte of every message. It changes with any of the types that a message holds, except
 /// those of consensus, whose `MESSAGE_VERSION` follows it.
-const FORMAT_VERSION: u8 = 14;
+const FORMAT_VERSION: u8 = 15;
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,7 @@ pub struct MemberReport {
     pub(crate) role: Role,
     pub(crate) applied_seq: Seq,
     pub(crate) is_ready: bool,
+    pub(crate) client_url: Option<String>,
     pub(crate) size_limit: SizeLimit,
     /// The memory that a bundle's top level may use on it.
     pub(crate) max_top_level_bytes: u64,

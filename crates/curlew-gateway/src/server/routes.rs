@@ -272,7 +272,10 @@ impl Router {
         let is_admin = tokio::time::timeout(STATUS_CHECK_TIMEOUT, check_admin).await.unwrap_or(false);
         let mut status = self.get_mailbox(client).request(ShardMessage::Status).await;
         if !is_admin {
-            status.members.iter_mut().for_each(|member| member.peer_address.clear());
+            for member in &mut status.members {
+                member.peer_address.clear();
+                member.client_url = None;
+            }
         }
         status
     }

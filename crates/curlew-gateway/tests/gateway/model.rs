@@ -210,6 +210,7 @@ impl Cluster {
         let create_member = |index: usize| MemberStatus {
             name: format!("n{index}").into(),
             peer_address: index.to_string(),
+            client_url: None,
             voter: true,
             lost: false,
             zone: self.nodes[index].zone.clone(),

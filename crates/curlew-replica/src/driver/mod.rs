@@ -294,6 +294,7 @@ impl Driver {
                 .to_owned(),
             voter: member.is_voter,
             lost: member.is_lost,
+            client_url: None,
             zone: None,
             role: None,
             applied_seq: None,

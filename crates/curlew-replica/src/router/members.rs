@@ -83,6 +83,7 @@ impl Members {
             .map(|received| &received.report)
             .filter(|report| !is_superseded(report));
         MemberStatus {
+            client_url: report.and_then(|report| report.client_url.clone()),
             zone: report.and_then(|report| report.zone.clone()),
             role: report.map(|report| report.role),
             applied_seq: report.map(|report| report.applied_seq),
@@ -111,6 +112,7 @@ mod tests {
             is_ready: true,
             size_limit: SizeLimit::NONE,
             max_top_level_bytes: u64::MAX,
+            client_url: None,
             zone: None,
         }
     }
@@ -121,6 +123,7 @@ mod tests {
             peer_address: String::new(),
             voter: true,
             lost: false,
+            client_url: None,
             zone: None,
             role: None,
             applied_seq: None,

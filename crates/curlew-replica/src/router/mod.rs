@@ -120,6 +120,7 @@ pub struct ConsensusView {
 /// The state machine that serves the gateways' links. It starts before the disk is read.
 pub struct Router {
     name: NodeName,
+    client_url: Option<String>,
     zone: Option<Arc<str>>,
     random: ChaCha8Rng,
     consensus: Box<ConsensusView>,
@@ -160,6 +161,7 @@ impl Router {
             peer_address: address.clone(),
             voter: false,
             lost: false,
+            client_url: None,
             zone: None,
             role: None,
             applied_seq: None,
@@ -182,6 +184,7 @@ impl Router {
         let queries = QueryQueue::new(config.query_worker_count);
         Self {
             name: config.name.clone(),
+            client_url: config.client_url.clone(),
             zone: config.zone.clone(),
             random: ChaCha8Rng::from_seed(config.derive_seed("router")),
             consensus,
@@ -372,6 +375,7 @@ impl Router {
             role: self.consensus.role,
             applied_seq: self.version.seq(),
             is_ready: self.is_ready(),
+            client_url: self.client_url.clone(),
             size_limit: self.size_limit,
             max_top_level_bytes: self.top_level_limits.compute_node_limit_bytes(self.size_limit.memory_bytes),
             zone: self.zone.clone(),

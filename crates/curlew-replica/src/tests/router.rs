@@ -38,6 +38,7 @@ pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
         peer_address: String::new(),
         voter: true,
         lost: false,
+        client_url: None,
         zone: None,
         role: None,
         applied_seq: None,

@@ -82,6 +82,7 @@ mod tests {
 
     fn create_voters(zones: &[Option<&str>]) -> Vec<MemberStatus> {
         let create_voter = |zone: &Option<&str>| MemberStatus {
+            client_url: None,
             name: "n".into(),
             peer_address: String::new(),
             voter: true,

@@ -311,3 +311,79 @@ test("every view says since when its frozen node is silent, and recovers", async
   await pollTexts(page, "#members .badge").toEqual(["ready"]);
   expect(problems).toEqual([]);
 });
+
+test("the demo's console shows the new leader after the leader that served it is killed", async () => {
+  const demo = new LocalCluster(["demo"]);
+  onTestFinished(() => demo.stop());
+  await demo.firstLine;
+  const [token] = await demo.waitForNotice(/console: \S+#token=(\S+)/);
+  const leader = await demo.waitForLeader();
+  const page = await (await launchBrowser()).newPage();
+  await page.goto(`${leader.url}/console/#token=${token}`);
+  await pollTexts(page, "#members a").toHaveLength(4);
+  // The demo restarts the node after 5 s, which must not decide the test.
+  await page.route(`${leader.url}/**`, (route) => route.abort());
+  demo.killNode(leader.name);
+  await pollTexts(page, "#members tr:has(b) td:first-child").toEqual([
+    expect.not.stringMatching(leader.name),
+  ]);
+  await pollTexts(page, "#staleness, #failover").toEqual(["", expect.stringMatching(/^This page uses n\d/)]);
+  await saveScreenshot(page, "console-failover");
+  await page.unrouteAll();
+  await pollTexts(page, "#failover, .tiles > :first-child b").toEqual(["", leader.name]);
+});
+
+test("a tail and an unknown call continue on another member while the page's node is frozen", async () => {
+  const { cluster, page, problems } = await openConsole(3);
+  await pollTexts(page, "#members a").toEqual(["n2", "n3"]);
+  await page.getByRole("link", { name: "Rooms" }).click();
+  await page.getByLabel("Rooms").fill("ticks");
+  await page.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(page, "#tail-state").toEqual(["live"]);
+  await page.getByRole("link", { name: "Procedures" }).click();
+  const runMutation = async (name: string, args: object) => {
+    await page.getByLabel("Procedure").selectOption(name);
+    await page.getByLabel("Arguments").fill(JSON.stringify(args));
+    await page.getByRole("button", { name: "Run mutation" }).click();
+  };
+  await dropNextResponse(page, "increment");
+  await runMutation("increment", { name: "lost" });
+  await pollTexts(page, "#result .badge").toEqual(["unknown"]);
+  await cluster.runWithFrozenNodes(["n1"], async () => {
+    await page.getByText("This page uses").waitFor();
+    await page.getByRole("button", { name: "Resend" }).click();
+    await pollTexts(page, "#result .badge").toEqual(["ok"]);
+    await runMutation("scheduleTick", { schedule: { key: "moved", delayMs: 0 } });
+    await page.getByRole("link", { name: "Rooms" }).click();
+    await pollTexts(page, "#events tr").toEqual([expect.stringContaining("moved")]);
+    await page.getByRole("link", { name: "Tables" }).click();
+    await page.getByRole("button", { name: "counters" }).click();
+    await pollTexts(page, "tbody td").toEqual(["lost", "1"]);
+  });
+  expect(problems).toEqual([]);
+});
+
+test("the console links to members that it cannot identify, and sends them no token", async () => {
+  const { cluster, page } = await openConsole(3);
+  await pollTexts(page, "#members a").toEqual(["n2", "n3"]);
+  const authorizations: (string | undefined)[] = [];
+  for (const [name, change] of [
+    ["n2", { epoch: "1" }],
+    ["n3", { name: "other" }],
+  ] as const) {
+    await page.route(`${cluster.getNode(name).url}/**`, async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({ response, json: { ...(await response.json()), ...change } });
+      authorizations.push(route.request().headers().authorization);
+    });
+  }
+  await cluster.runWithFrozenNodes(["n1"], async () => {
+    await expect.poll(() => authorizations.length, WAIT_OPTIONS).toBeGreaterThanOrEqual(4);
+    await pollTexts(page, "#staleness a").toEqual(["n2", "n3"]);
+    expect(new Set(authorizations)).toEqual(new Set([undefined]));
+    await page.unrouteAll({ behavior: "wait" });
+    await page.locator("#staleness a").first().click();
+    await page.getByLabel("Admin token").waitFor();
+    expect(page.url()).toBe(`${cluster.getNode("n2").url}/console/`);
+  });
+});

@@ -299,7 +299,8 @@ fn only_an_admin_sees_peer_addresses() {
     let urls = [cluster.urls().remove(0), cluster.gateways()[0].url(), restricted_url];
     for url in &urls[..2] {
         wait_until("an admin sees the address", || {
-            read_text(url, "/v1/status", &admin_token).contains(&address)
+            let text = read_text(url, "/v1/status", &admin_token);
+            text.contains(&address) && text.contains(&urls[0])
         });
     }
     for has_node in [true, false] {
@@ -309,7 +310,8 @@ fn only_an_admin_sees_peer_addresses() {
                 .into_iter()
                 .chain([("/v1/status", &*user_token), ("/v1/status", "invalid")])
             {
-                assert!(!read_text(url, path, token).contains(&address), "{url}{path}");
+                let text = read_text(url, path, token);
+                assert!(!text.contains(&address) && !text.contains(&urls[0]), "{url}{path}");
             }
         }
         cluster.nodes_mut()[0].kill().unwrap();
