@@ -109,8 +109,11 @@ pub struct ReadmitReport {
 pub struct VerifyReport {
     /// The sequence number at which the states were hashed.
     pub seq: Seq,
-    /// Each member's hash, or `None` if it reported none in time.
+    /// The hash of each member that is not lost, or `None` if it reported none in time.
     pub hashes: Vec<(NodeName, Option<String>)>,
+    /// The members that a recovery left out, and that have not rejoined.
+    #[serde(default)]
+    pub lost: Vec<NodeName>,
 }
 
 /// The response to [`AdminRequest::ReadLog`].

@@ -129,8 +129,7 @@ impl Verifications {
             let is_overdue = request.deadline <= now;
             match &mut request.phase {
                 Phase::Committing { .. } if is_overdue => {
-                    let message = "the marker record did not commit; after an outage or a recovery, it needs a \
-                                   write or an answer from every member";
+                    let message = format!("the marker record did not commit within {TIMEOUT:?}");
                     // A client retries `Unavailable` until its own timeout, and then reports only that.
                     let code = leader.map_or(SystemCode::Unavailable, |_| SystemCode::FailedPrecondition);
                     let error = CallError::system(code, message);
@@ -145,17 +144,22 @@ impl Verifications {
                     true
                 }
                 Phase::Collecting { cursor, hashes } => {
-                    let names = || members.iter().map(|member| &member.name);
-                    let awaited_names = members.iter().filter(|member| !member.lost).map(|member| &member.name);
-let mut missing = awaited_names.filter(|member| !hashes.contains_key(*member)).peekable();
+                    let list_names = |is_lost| {
+                        members.iter().filter(move |member| member.lost == is_lost).map(|member| &member.name)
+                    };
+                    let mut missing = list_names(false).filter(|name| !hashes.contains_key(*name)).peekable();
                     if !is_overdue && missing.peek().is_some() {
                         missing
                             .for_each(|member| outbox.send(member, PeerMessage::GetHash { cursor: *cursor }));
                         return true;
                     }
                     let format_hash = |member| hashes.get(member).map(|hash| format!("{hash:032x}"));
-                    let hashes = names().map(|member| (member.clone(), format_hash(member))).collect();
-                    outbox.answer_admin(request.address, &VerifyReport { seq: cursor.position.seq, hashes });
+                    let hashes = list_names(false).map(|name| (name.clone(), format_hash(name))).collect();
+                    let lost = list_names(true).cloned().collect();
+                    outbox.answer_admin(
+                        request.address,
+                        &VerifyReport { seq: cursor.position.seq, hashes, lost },
+                    );
                     false
                 }
             }

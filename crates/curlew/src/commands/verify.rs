@@ -21,12 +21,13 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             [name.to_string(), report.seq.to_string(), hash.clone().unwrap_or("-".into())]
         }),
     );
+    rows.extend(report.lost.iter().map(|name| [name, "-", "lost"].map(String::from)));
     // The verdict decides the exit status even if standard output is closed.
     let printed = print_result(format_table(&rows));
     check_report(&report).and(printed)
 }
 
-fn check_report(VerifyReport { seq, hashes }: &VerifyReport) -> anyhow::Result<()> {
+fn check_report(VerifyReport { seq, hashes, .. }: &VerifyReport) -> anyhow::Result<()> {
     let reported: Vec<&String> = hashes.iter().filter_map(|(_, hash)| hash.as_ref()).collect();
     ensure!(reported.windows(2).all(|pair| pair[0] == pair[1]), "the state hashes differ at seq {seq}");
     let silent: Vec<&str> =
@@ -48,7 +49,7 @@ mod tests {
                 .into_iter()
                 .zip(hashes)
                 .map(|(name, hash)| (name.into(), hash.map(String::from)));
-            check_report(&VerifyReport { seq: Seq(7), hashes: hashes.collect() })
+            check_report(&VerifyReport { seq: Seq(7), hashes: hashes.collect(), lost: vec!["n4".into()] })
                 .map_err(|error| error.to_string())
         };
         assert_eq!(check_hashes([Some("a"); 3]), Ok(()));

@@ -132,7 +132,9 @@ fn writes_that_a_recovery_lacks_stay_readable_in_the_files_of_a_node_that_has_re
         cluster.start_nodes(&[founder])?;
         cluster.recover_nodes(&[founder], &["--lost", "n2,n3,n4,n5"])?;
         cluster.start_nodes(&[holder])?;
+        assert_eq!(cluster.run_admin_command(["verify"])?.matches(" lost").count(), 4);
         let (_, kept_path) = cluster.readmit_node(holder)?;
+        assert_eq!(cluster.run_admin_command(["verify"])?.matches(" lost").count(), 3);
         assert_eq!(call_query(&cluster.connect_to(&[holder]), "getCount", json!({})).await, recovered_count);
         assert_eq!(cluster.read_stored_count(&kept_path)?, cluster.count);
 
