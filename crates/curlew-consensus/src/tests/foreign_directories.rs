@@ -100,7 +100,20 @@ fn check_unknown_silent_peers_prevent_service(mut cluster: Cluster) {
     }
 }
 
-/// A limit: the directory of another cluster with the same names equals this one.
+/// A limit: while its peers are silent, this node has the files, flags and messages of the one in the next test.
+#[test]
+fn sole_voter_of_another_cluster_with_the_same_names_serves_only_until_most_peers_answer() {
+    let (other, mut cluster) = (start_sole_voter(), Cluster::start(3, 1));
+    cluster.accepts_data_loss = true;
+    cluster.isolate(&[0]);
+    start_on_foreign_directory(&mut cluster, &other, 0);
+    assert!(cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
+    cluster.heal();
+    assert!(cluster.run_until(seconds(1), |cluster| !cluster.is_ready(0)));
+    cluster.isolate(&[0]);
+    assert!(!cluster.run_until(seconds(60), |cluster| cluster.is_ready(0)), "it forgot the answers");
+}
+
 #[test]
 fn recovered_sole_voter_serves_after_a_restart_while_its_lost_members_are_silent() {
     let mut cluster = start_sole_voter();

@@ -29,8 +29,7 @@ fn a_gateway_on_a_foreign_directory_does_not_serve_while_its_peers_are_silent() 
     let node = BackgroundCommand::spawn(command.arg("--data-dir").arg(other.data_directory(0)));
     let url = format!("http://{}/v1/call/getName", node.wait_for_notice("listening for clients address="));
 
-    // Longer than the quarantine and every timer of a gateway's links.
-    let deadline = Instant::now() + Duration::from_secs(10);
+    let deadline = Instant::now() + TIMEOUT;
     while Instant::now() < deadline {
         assert_eq!(create_http_client().post(&url).body("{}").send().unwrap().status(), 503);
         std::thread::sleep(Duration::from_millis(20));

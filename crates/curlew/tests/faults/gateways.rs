@@ -98,7 +98,7 @@ fn all_clients_of_a_killed_gateway_resume_at_once_without_a_gap_or_an_election()
 
 /// A Server-Sent Events stream of the room `bulk`, which reads its socket only when asked to.
 struct BulkStream {
-    reader: BufReader<TcpStream>,
+    reader: BufReader<chunked_transfer::Decoder<BufReader<TcpStream>>>,
     cursor: String,
 }
 
@@ -106,8 +106,17 @@ impl BulkStream {
     fn open(cluster: &Cluster<'_>, cursor: &str) -> Result<Self> {
         let mut socket = TcpStream::connect(cluster.gateways()[0].address())?;
         socket.set_read_timeout(Some(TIMEOUT))?;
-        write!(socket, "GET /v1/events?room=bulk&after={cursor} HTTP/1.0\r\nHost: test\r\n\r\n")?;
-        Ok(Self { reader: BufReader::new(socket), cursor: cursor.to_owned() })
+        write!(socket, "GET /v1/events?room=bulk&after={cursor} HTTP/1.1\r\nHost: test\r\n\r\n")?;
+        let mut response = BufReader::new(socket);
+        for header_line in (&mut response).lines() {
+            if header_line?.is_empty() {
+                break;
+            }
+        }
+        Ok(Self {
+            reader: BufReader::new(chunked_transfer::Decoder::new(response)),
+            cursor: cursor.to_owned(),
+        })
     }
 
     /// Reads the next message, which must have the data `expected`. Resumes if the gateway has closed.
