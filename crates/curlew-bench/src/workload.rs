@@ -19,6 +19,8 @@ pub(crate) const MAX_SOCKETS_PER_PROCESS: u32 = 18_000;
 /// that. An idle worker adds less to the latencies that it measures, but a busy one wakes less per call.
 const WORKER_RATE_UNIT_PER_S: f64 = 1_000.0;
 const MAX_WORKERS_FOR_RATE: u32 = 16;
+/// A worker that is also a gateway saturates at the rate that 16 would have in `national --multiple 2`.
+const MAX_LINK_LOAD_WORKERS: u32 = 32;
 const MIN_CONNECTION_COUNT: u32 = 20;
 /// Driver ids have seven digits.
 const MAX_CONNECTION_COUNT: u32 = 9_000_000;
@@ -189,8 +191,8 @@ impl Workload {
             }
             _ => calls_per_s,
         };
-        let for_rate =
-            ((peak_calls_per_s / WORKER_RATE_UNIT_PER_S).sqrt().ceil() as u32).min(MAX_WORKERS_FOR_RATE);
+        let max_count = if self.is_link_load { MAX_LINK_LOAD_WORKERS } else { MAX_WORKERS_FOR_RATE };
+        let for_rate = ((peak_calls_per_s / WORKER_RATE_UNIT_PER_S).sqrt().ceil() as u32).min(max_count);
         let for_sockets = self.count_worker_sockets().div_ceil(MAX_SOCKETS_PER_PROCESS);
         self.worker_count
             .unwrap_or(for_rate.max(for_sockets).max(self.host_addresses.len() as u32))
