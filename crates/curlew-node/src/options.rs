@@ -18,7 +18,7 @@ use crate::NodeError;
 use crate::logging::LogFormat;
 use crate::memory_limit::read_memory_limit_bytes;
 
-/// The access watches of all gateways get the node's memory divided by this.
+/// Live queries get the node's memory divided by this, and so do the verdicts of rooms' access functions.
 const WATCH_MEMORY_DIVISOR: u64 = 16;
 
 /// The flags of `curlew node`.
@@ -175,10 +175,8 @@ impl NodeOptions {
             size_limit: self.compute_size_limit(),
             query_worker_count: self.get_query_thread_count(),
             // The executor has an interpreter too, and there is one more query worker than the option says.
-            interpreter_count: self.get_query_thread_count()
-                + self.get_speculation_thread_count()
-                + self.get_watch_thread_count()
-                + 2,
+            // Watch workers do not count, because each loads the application only for its first live query.
+            interpreter_count: self.get_query_thread_count() + self.get_speculation_thread_count() + 2,
             ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
         })
     }

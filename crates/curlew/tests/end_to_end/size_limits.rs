@@ -160,9 +160,9 @@ fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
     assert!(peak_kib.parse::<u64>().unwrap() < 512 << 10, "{peak_kib} KiB");
 }
 
-/// Ten of the node's interpreters count, so a top level may use 21.3 MiB.
+/// Six of the node's interpreters count, so a top level may use 21.3 MiB.
 const SMALL_NODE_ARGUMENTS: [&str; 3] =
-    ["--memory-limit=426MiB", "--query-threads=2", "--speculation-threads=2"];
+    ["--memory-limit=256MiB", "--query-threads=2", "--speculation-threads=2"];
 
 fn create_source_with_buffer(size_mib: u32) -> String {
     format!(
