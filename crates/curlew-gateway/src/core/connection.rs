@@ -68,6 +68,8 @@ pub(super) struct Connection {
     pub deferred_messages: Option<Box<DeferredMessages>>,
     /// The `behind` of the last heartbeat, while `outbox` may still hold it.
     pub queued_heartbeat_is_behind: Option<bool>,
+    /// Whether the branch has changed since its last heartbeat. A client builds an event's cursor from that branch.
+    pub needs_branch: bool,
     pub call_count: u32,
     /// When a call of it was last answered.
     pub answered_at: Duration,
@@ -190,6 +192,7 @@ impl Core {
             suspension: None,
             deferred_messages: None,
             queued_heartbeat_is_behind: None,
+            needs_branch: false,
             call_count: 0,
             answered_at: Duration::ZERO,
             is_revoked: false,
@@ -330,6 +333,7 @@ impl Core {
             || queued_is_behind.unwrap_or_else(has_overdue_events);
         let seq = cursor.map(|cursor| cursor.position.seq);
         connection.queued_heartbeat_is_behind = Some(behind);
+        connection.needs_branch = false;
         let branch = limit.branch.filter(|branch| branch.is_random());
         Some(ServerFrame::Heartbeat { seq, cursor, branch, time_ms, behind, ping_id })
     }

@@ -209,6 +209,20 @@ impl Core {
         self.flush_queue.push(self.now, id, &mut connection.flush_state, Priority::Urgent);
     }
 
+    /// Names a new branch ahead of the next events of connection `id`, in the same write. An election therefore
+    /// causes no write by itself.
+    fn queue_new_branch(&mut self, id: ConnectionId) {
+        let connection = &self.connections[id];
+        if connection.needs_branch
+            && connection.listener.has_unread()
+            && let Some(heartbeat) = self.create_heartbeat(id, None)
+        {
+            let connection = &mut self.connections[id];
+            let format = connection.format;
+            self.outbox_bytes += connection.outbox.append(|bytes| format.encode_frame(&heartbeat, bytes));
+        }
+    }
+
     /// Makes one write with the outbox of connection `id` and its events up to `limit`. Returns whether the
     /// socket took all of it.
     fn write_through(
@@ -217,6 +231,7 @@ impl Core {
         limit: Option<Cursor>,
         write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
     ) -> bool {
+        self.queue_new_branch(id);
         let connection = &mut self.connections[id];
         let (listener, outbox, format) =
             (&mut connection.listener, &mut connection.outbox, connection.format);

@@ -82,21 +82,15 @@ impl Core {
         self.update_upstream();
     }
 
-    /// Names the branch of `version` in all later cursors if it is a newer one, and tells the clients.
+    /// Names the branch of `version` in all later cursors if it is a newer one.
     pub(super) fn observe_branch(&mut self, version: Cursor) {
         let Some(frontier) = &mut self.frontier else { return };
         if frontier.branch == version.branch || version.position <= self.branch_position {
             return;
         }
         (frontier.branch, self.branch_position) = (version.branch, version.position);
-        for id in self.connections.keys().collect::<Vec<_>>() {
-            let format = self.connections[id].format;
-            if format != Format::EventStream
-                && let Some(heartbeat) = self.create_heartbeat(id, None)
-            {
-                // It precedes the connection's next frame, and the replies that an election delayed pass the idle ones.
-                self.append_output(id, Priority::Backlog, |bytes| format.encode_frame(&heartbeat, bytes));
-            }
+        for connection in self.connections.values_mut() {
+            connection.needs_branch = connection.format != Format::EventStream;
         }
     }
 
