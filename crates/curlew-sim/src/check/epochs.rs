@@ -44,10 +44,11 @@ pub(super) struct EpochRecord {
     pub is_formed: bool,
 }
 
-/// Returns the length of the longest prefix of records that both histories have.
+/// Returns the number of records in the entries that both histories start with.
 pub(super) fn measure_common_prefix(first: &History, second: &History) -> usize {
-    let pairs = first.records.iter().zip(&second.records);
-    pairs.take_while(|(own, other)| (&own.origin, own.time_ms) == (&other.origin, other.time_ms)).count()
+    let pairs = first.entries.iter().zip(&second.entries);
+    let last_shared = pairs.take_while(|((own, _), (other, _))| own == other).last();
+    last_shared.map_or(0, |((_, version), _)| version.seq().0 as usize)
 }
 
 impl Checker {

@@ -15,7 +15,6 @@ use crate::application::{Mutation, format_room};
 use crate::coverage::{Coverage, Path};
 
 pub(super) struct CommittedRecord {
-    pub origin: Origin,
     pub time_ms: u64,
     pub result: CallResult,
     /// The model's rows after it.
@@ -249,6 +248,6 @@ impl History {
         coverage.record_if(code == Some(SystemCode::BrokenReference), Path::BrokenReference);
         coverage.record_if(code == Some(SystemCode::InvalidDeploy), Path::DeployRefused);
         self.events.extend(events);
-        self.records.push(CommittedRecord { origin, time_ms, result, rows: self.model.rows });
+        self.records.push(CommittedRecord { time_ms, result, rows: self.model.rows });
     }
 }

@@ -62,8 +62,8 @@ struct NodeRecord {
     earlier_epochs: BTreeSet<Epoch>,
     /// When the running process became sealed, and in which epoch, unless it has taken part in one since.
     seal: Option<(Duration, Epoch)>,
-    /// The epochs whose recoveries sealed it, and when each started.
-    awaiting_epochs: Vec<(Epoch, Duration)>,
+    /// The epochs whose recoveries sealed it.
+    awaiting_epochs: Vec<Epoch>,
     /// The members that it knew of when it was last sealed.
     known_members: Vec<HostId>,
     /// The end of each set of files that it must keep.
@@ -131,7 +131,7 @@ impl World {
 
     /// Checks the recovery that has started the epoch of `membership` from a log of `parent`.
     pub fn check_epoch_start(&mut self, parent: Epoch, membership: &Arc<Membership>) {
-        let (epoch, now) = (membership.get_epoch(), self.now);
+        let epoch = membership.get_epoch();
         for &ancestor in self.checker.epochs[&parent].retired_epochs.iter().chain([&parent]) {
             assert!(
                 self.checker.includes_epoch(epoch, ancestor),
@@ -147,10 +147,16 @@ impl World {
         let known_members = BTreeSet::from_iter(kept_nodes.flat_map(|node| &node.known_members));
         lost_hosts.retain(|host| known_members.contains(host));
         self.checker.coverage.record_if(!lost_hosts.is_empty(), Path::MembersLeftOut);
+        // The command also seals the members of its members' epochs, which `member add` then lets in.
+        for host in self.get_nodes().filter(|host| list_members(membership).all(|member| member != *host)) {
+            if self.is_sealed(host) {
+                self.get_node_record(host).awaiting_epochs.push(epoch);
+            }
+        }
         let mut abandoned_record = None;
         for member in membership.get_members().filter(|member| !member.is_lost) {
             let host = parse_host(member.name);
-            self.get_node_record(host).awaiting_epochs.push((epoch, now));
+            self.get_node_record(host).awaiting_epochs.push(epoch);
             let Some(held) = HeldRecords::load(&self.servers[host].disk) else { continue };
             match self.checker.find_missing_record(&held, epoch) {
                 Some(record) if held.committed.epoch != parent => abandoned_record = Some(record),
@@ -226,7 +232,7 @@ impl World {
         let has_stayed = node.epoch.is_some_and(|(own, _)| own == epoch);
         let is_retiring =
             |other: Epoch| has_stayed && other != epoch && self.checker.includes_epoch(other, epoch);
-        let is_awaited = node.awaiting_epochs.iter().any(|(other, _)| is_retiring(*other));
+        let is_awaited = node.awaiting_epochs.iter().copied().any(is_retiring);
         if let Some(sealed_at) = seal.map(|(sealed_at, _)| sealed_at).or(is_awaited.then_some(Duration::ZERO))
         {
             self.require_readmission(
@@ -258,7 +264,7 @@ impl World {
         node.earlier_epochs.insert(epoch);
         let Some((previous, entered_at)) = node.epoch.replace((epoch, now)) else { return };
         // A rollback may restore the seal that names this epoch.
-        if !node.awaiting_epochs.iter().any(|(other, _)| *other == epoch) && (is_lost || !is_damaged) {
+        if !node.awaiting_epochs.contains(&epoch) && (is_lost || !is_damaged) {
             self.require_readmission(
                 host,
                 entered_at,

@@ -20,7 +20,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub(crate) struct Repair {
-    /// The nodes that the operator can reach. It names no other member as lost.
+    /// The nodes that the operator can reach, or is bringing back. It names none of them as lost.
     hosts: Vec<HostId>,
     /// The epoch whose writes must continue if epochs have diverged.
     chosen_epoch: Option<Epoch>,

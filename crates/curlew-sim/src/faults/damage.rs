@@ -260,6 +260,10 @@ impl World {
         self.faults.member_sets.insert(self.faults.members.iter().copied().collect());
         let name = self.servers[added.unwrap_or(member)].name.clone();
         if let Some(host) = added {
+            // A removed node no longer counts as damaged, so it must find a corrupted checkpoint before it votes again.
+            if self.servers[host].expects_checkpoint_error {
+                self.stop_process(host, Exit::Kill);
+            }
             self.start_process(host);
             self.repeat_admin_request(
                 AdminRequest::AddMember { peer_address: name.to_string(), name },

@@ -254,6 +254,7 @@ impl World {
     fn bring_back_nodes(&mut self, replaceable: &[HostId]) {
         let max_delay_ms = self.random.draw_item(&[1, 100, 2000]);
         for (host, routes) in std::mem::take(&mut self.faults.split.closed_routes) {
+            self.faults.split.repairs[0].add_host(host);
             let delay = self.random.draw_millis(1, max_delay_ms);
             match self.random.random_range(0..8) {
                 0 | 1 if replaceable.contains(&host) => self.wipe_disk(host, delay),
@@ -266,7 +267,6 @@ impl World {
                 trace!(world, "n{host} returns");
                 world.open_routes(&routes);
                 world.start_process(host);
-                world.faults.split.repairs[0].add_host(host);
             });
         }
     }
