@@ -1,0 +1,56 @@
+# Checking recovery in the simulator and in a model
+
+## The problem
+
+The simulator's random recoveries followed only wiped or moved disks, with every member answering. Its checks assumed one history at a time, and one flag then excused any lost
+or replaced entry. So it could not have found any of the faults that led to [sealed recovery](sealed-recovery.md), and said nothing about the new rule.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a recovery beside other sides runs | A phase of its own in a quarter of the seeds, which damages disks and changes members itself. | One more fault among the others. The budget of damaged disks has no meaning across sides, and most seeds end before a 2 s probe round and a readmission. |
+| How the operator acts | It reads statuses and refusals, and runs the command that they name. So wrong advice fails a seed, as in bugs 4 and 7. | A fixed script, which tests only the order that its author expected. |
+| What a member "held" | Its disk, copied and read as `export --data-dir` does, when the epoch starts. The check repeats at the end, since the old side can commit an entry later. | The node's report, which is what the product decides by. |
+| Conflicting entries in one epoch | Each epoch has a count of the entries that its own quorum has committed. Only later ones, which a recovery committed, may differ. | The old flag. It also excused a recovered epoch that lost its own writes. |
+| "A refused command changes nothing" | Each seal, epoch start and move lists the commands that can have caused it. The seed fails once all of them have been refused. | Comparing disks before and after, which load and concurrent commands defeat. |
+| Finding a seal request or a vote on the network | The first 256 bytes of the message's debug text. A counter and a planted bug fail if that text changes. | A method on the production type for the simulator alone. |
+| The model's checker | `stateright`, as for the rejoin model, with sets as bit masks. | Python, like the prototype. |
+
+A split is a longer outage than any other fault. In the first sweep, one session built a backlog that an 8-entry queue could not drain in 60 s, which is
+[a known delay](bug-session-backlog-pauses.md). A session now makes no new request during a split while 48 are pending. The other phases still have no such limit.
+
+## Bugs found
+
+Each has a test in `curlew-consensus/src/tests/sealing.rs`. The rates are those of the sweep that first showed the bug.
+
+| | Found by | Bug | Fix |
+|---|---|---|---|
+| 1 | 1 of 2,000 seeds | `recover` succeeded before the epoch was durable, if the asked node started it. A power loss then left every node sealed. | The node's own report counts only once its id is durable. |
+| 2 | 2 of 1,000 | `member readmit` took effect, and then answered "not sealed" as a refusal, after a restart or beside a second command. | Such an answer is `outcome_unknown`. |
+| 3 | Up to 4 of 1,000 | The count of missing records was too low, 60 for 63, when compaction hid entries that a later leader had replaced. | The count is unknown without an entry of the fork's term. |
+| 4 | 2 of 1,000 | The lost side removed a member that the recovered epoch still had. Its status said "removed", and named no command. | It reports that it is sealed. |
+| 5 | 1 of 3,497 splits | `recover` sealed its node, learned of that node's removal, and answered with a refusal. | No error after the first seal is a refusal. |
+| 6 | The model, in 10 steps | A node forgot which epochs had formed when it started the next. While that one could not form, a returning majority was not sealed, and the status advised a readmission into the retired epoch. | A configuration lists the formed epochs that it retires. |
+| 7 | 1 of 2,636 splits | The lost side removed the unreachable survivor. Once sealed, its status advised `recover`. That command needed neither `--lost` nor `--from`, and displaced the recovered epoch while it served. | A seal holds the members of the epoch that caused it, and `recover` needs each of them or its name in `--lost`. |
+
+The model could not find bug 7, because it takes every silent node as named. The simulator could not find bug 6 until it ran two recoveries in a row, which it now does.
+
+## Wrong guesses
+
+- Two records with the same origin and time are the same record. Both sides of a split run a due task in the same millisecond. Histories are now compared by entries.
+- Kept files give the same state hash as the directory. An offline replay of an epoch's first entry uses the default retention, which is hashed. The check compares the last cursor and its branch.
+- A node that leaves its seal has a new id. It leaves it when the checkpoint is installed, before it has one, so the first fix of bug 2 missed that case.
+- Every member that a new epoch leaves out was named in `--lost`. A recovery also commits an addition that no survivor knew to be committed.
+- "A node joins only its latest seal's epoch" needs two commands to matter. With two commands the model also needs a wipe.
+
+## The model's sizes
+
+Debug build, one thread each, on a busy 32-core machine. No run found a violation.
+
+| Nodes, members, commands, writes, changes, wipes | States | Time |
+|---|--:|--:|
+| 4, 3, 1, 1, 2, 1 (one of the four in CI) | 353,589 | 3 s |
+| 3, 3, 3, 1, 0, 0 | 2,542,970 | 17 s |
+| 4, 3, 2, 1, 1, 0 | 3,467,060 | 30 s |
+| 5, 5, 2, 1, 0, 0 | 12,015,040 | 137 s |
