@@ -1,7 +1,15 @@
 // The page: one meeting room's live schedule, and a form that books it. Open it with ?user=NAME to be somebody else.
 
 import { ClientStore, CurlewClient, CurlewError, LiveQuery, StalenessMonitor } from "@curlew/client";
-import { type BookingsRow, bookRoom, cancelBooking, checkIn, inbox, listBookings, listMeetingRooms } from "./api";
+import {
+  type BookingsRow,
+  bookRoom,
+  cancelBooking,
+  checkIn,
+  inbox,
+  listBookings,
+  listMeetingRooms,
+} from "./api";
 
 /** How long a row's buttons are disabled after it took another row's position: the length of a double click. */
 const MOVE_GUARD_MS = 500;
@@ -82,7 +90,9 @@ function showSuccess(text: string): void {
 
 function showFailure(error: unknown): void {
   const isUnknown = error instanceof CurlewError && error.outcome === "unknown";
-  const summary = isUnknown ? "The outcome is unknown, so check the schedule before you repeat it" : "Not saved";
+  const summary = isUnknown
+    ? "The outcome is unknown, so check the schedule before you repeat it"
+    : "Not saved";
   const earlierFailures = notice.className === "failure" ? ` ${notice.textContent}` : "";
   notice.textContent = `${summary}: ${(error as Error).message}.${earlierFailures}`;
   notice.className = "failure";
@@ -94,7 +104,11 @@ function formatInterval(startMs: number, endMs: number): string {
   return isValid ? timeFormat.formatRange(startMs, endMs) : "An invalid time";
 }
 
-function describeBooking({ roomCode, startMs, endMs }: Pick<BookingsRow, "roomCode" | "startMs" | "endMs">): string {
+function describeBooking({
+  roomCode,
+  startMs,
+  endMs,
+}: Pick<BookingsRow, "roomCode" | "startMs" | "endMs">): string {
   return `You booked ${roomCode} for ${formatInterval(startMs, endMs)}.`;
 }
 
