@@ -451,6 +451,8 @@ class Scenarios:
         parent_seq = await self.operator.get_applied_seq(self.kept)
         await self.operator.sleep_between(1.5, 2)
         await self.operator.run_recover(self.kept[0], [])
+        # That release can briefly report that it is ready in the retired epoch.
+        await self.operator.wait_for_statuses(self.kept, lambda status: status and status["epoch"] != self.first_epoch)
         epoch = await self.operator.wait_until_ready(self.kept)
         await self.operator.record_epoch(self.kept, epoch, self.first_epoch, parent_seq)
         await self.operator.sleep_between(0.5, 4)
