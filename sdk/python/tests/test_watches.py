@@ -114,3 +114,16 @@ def test_random_patches_build_their_values_and_another_base_raises_only_value_er
         if "set" not in patch:
             with pytest.raises(ValueError, match="does not fit"):
                 apply_patch([], patch)
+
+
+def test_a_watch_stops_being_live_within_seconds_of_its_nodes_freeze() -> None:
+    async def run_test() -> None:
+        async with connect_client() as (client, node):
+            watch = client.watch("count")
+            await node.receive_frame("watch")
+            await send_results(node, 1, {"id": 1, "result": 0})
+            assert (await anext(watch)).is_live
+            async with asyncio.timeout(8):
+                assert not (await anext(watch)).is_live
+
+    asyncio.run(run_test())

@@ -91,7 +91,7 @@ impl ClientCore {
         self.cancel_needless_move();
         let is_answer_owed = self.is_answer_owed();
         if let Phase::Open(connection) = &mut self.phase {
-            connection.liveness.record_received(now, is_answer_owed);
+            connection.liveness.record_received(now, is_answer_owed, !self.watches.is_empty());
             if !is_heartbeat {
                 connection.active_at = now;
             }

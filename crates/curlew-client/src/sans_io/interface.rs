@@ -23,7 +23,8 @@ pub struct CoreConfig {
     /// it fails at once and starts no backoff.
     pub retries_overloaded: bool,
     /// The silence after which the client pings its node, so that it leaves a frozen one about 300 ms later.
-    /// With `None`, a client that awaits no answer takes two of the node's heartbeat intervals for that.
+    /// With `None`, a client that awaits no answer takes two of the node's heartbeat intervals for that,
+    /// and one with a watch pings after 2 s.
     pub heartbeat_interval: Option<Duration>,
     /// The number of pending requests past which new ones fail with `overloaded`.
     pub max_pending_requests: usize,

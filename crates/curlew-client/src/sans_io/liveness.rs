@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::CoreConfig;
 
-/// How long a node may send nothing while it owes an answer, before it is pinged.
+/// How long a node may send nothing while it owes an answer or has a watch, before it is pinged.
 const PROBE_DELAY: Duration = Duration::from_secs(2);
 /// How long that ping may stay unanswered, unless earlier ones timed out too.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -53,6 +53,8 @@ pub(super) struct Liveness {
     probe: Probe,
     /// Whether the last message showed that a large one is in transit.
     is_transferring: bool,
+    /// Only a ping tells a frozen node from results that do not change.
+    has_watches: bool,
 }
 
 impl Liveness {
@@ -84,6 +86,7 @@ impl Liveness {
             last_received: now,
             probe: Probe::Idle,
             is_transferring: false,
+            has_watches: false,
         }
     }
 
@@ -103,15 +106,15 @@ impl Liveness {
         let elapsed =
             if self.is_transferring { now.saturating_sub(self.last_received) } else { Duration::ZERO };
         (self.last_received, self.is_transferring) = (now, true);
-        if !matches!(self.probe, Probe::Idle) || self.idle_probe_delay.is_some() {
+        if !matches!(self.probe, Probe::Idle) || self.get_idle_probe_delay().is_some() {
             // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
             self.probe = Probe::DueAt(now + self.get_probe_delay() + PROBE_DELAY);
         }
         elapsed.min(MAX_TRANSFER_PAUSE)
     }
 
-    pub(super) fn record_received(&mut self, now: Duration, is_answer_owed: bool) {
-        self.is_transferring = false;
+    pub(super) fn record_received(&mut self, now: Duration, is_answer_owed: bool, has_watches: bool) {
+        (self.is_transferring, self.has_watches) = (false, has_watches);
         self.last_received = now;
         self.probe = if is_answer_owed { Probe::DueAt(now + self.get_probe_delay()) } else { Probe::Idle };
     }
@@ -162,8 +165,12 @@ impl Liveness {
         }
     }
 
+    fn get_idle_probe_delay(&self) -> Option<Duration> {
+        self.idle_probe_delay.or(self.has_watches.then_some(PROBE_DELAY))
+    }
+
     fn get_idle_probe_time(&self) -> Duration {
-        self.idle_probe_delay.map_or(Duration::MAX, |delay| self.last_received + delay)
+        self.get_idle_probe_delay().map_or(Duration::MAX, |delay| self.last_received + delay)
     }
 
     fn ping_at(&self) -> Duration {

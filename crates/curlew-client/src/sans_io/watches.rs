@@ -51,6 +51,10 @@ pub(super) struct Watches {
 }
 
 impl Watches {
+    pub(super) fn is_empty(&self) -> bool {
+        self.watches.is_empty()
+    }
+
     pub(super) fn is_answer_owed(&self) -> bool {
         !self.unanswered.is_empty()
     }

@@ -160,3 +160,12 @@ fn closing_ends_the_watches_and_reports_a_waiting_reply() {
     harness.core.close();
     assert_eq!(harness.take_log(), ["1: ended unavailable", "2: ended unavailable", "3: ok"]);
 }
+
+#[test]
+fn watches_stop_being_live_within_3_s_of_their_nodes_freeze() {
+    let mut harness = connect_with_watches();
+    harness.advance_time(2_000);
+    assert_eq!((harness.take_frames(), harness.take_log()), (vec![ClientFrame::Ping { id: None }], vec![]));
+    harness.advance_time(1_000);
+    assert!(harness.take_log().concat().contains("1: [1] stale at 5"));
+}

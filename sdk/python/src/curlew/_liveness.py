@@ -8,7 +8,7 @@ from typing import Literal
 
 from ._timing import Timer, get_monotonic_s
 
-# How long a node may send nothing while it owes an answer, before it is pinged.
+# How long a node may send nothing while it owes an answer or has a watch, before it is pinged.
 PROBE_DELAY_S = 2.0
 # How long that ping may stay unanswered, unless earlier ones timed out too.
 PROBE_TIMEOUT_S = 1.0
@@ -40,6 +40,7 @@ class Liveness:
         self,
         options: LivenessOptions,
         is_answer_owed: Callable[[], bool],
+        has_watches: Callable[[], bool],
         get_failed_probe_count: Callable[[], int],
         send_ping: Callable[[], None],
         on_suspect: Callable[[], None],
@@ -48,6 +49,8 @@ class Liveness:
         self._heartbeat_s = options.heartbeat_s
         self._idle_probe_delay_s = options.idle_probe_delay_s
         self._is_answer_owed = is_answer_owed
+        # Only a ping tells a frozen node from results that do not change.
+        self._has_watches = has_watches
         # Each failed probe doubles the ping's timeout: on a slow link the ping queues behind a request or an event,
         # which a fixed timeout would never let through.
         self._get_failed_probe_count = get_failed_probe_count
@@ -121,7 +124,9 @@ class Liveness:
     def _get_probe_time_s(self) -> float:
         if self._probe_at_s < math.inf:
             return self._probe_at_s
-        return self._last_received_s + self._idle_probe_delay_s + (PROBE_DELAY_S if self._is_transferring else 0)
+        is_watch_probe = self._idle_probe_delay_s == math.inf and self._has_watches()
+        delay_s = PROBE_DELAY_S if is_watch_probe else self._idle_probe_delay_s
+        return self._last_received_s + delay_s + (PROBE_DELAY_S if self._is_transferring else 0)
 
     def _arm_timer(self) -> None:
         """Moves the timer only to an earlier time: most frames postpone it, and an early check is harmless."""

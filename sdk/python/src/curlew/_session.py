@@ -71,6 +71,9 @@ class Session:
     def is_answer_owed(self) -> bool:
         return self.requests.unanswered_count > 0 or self.rooms.has_pins or self._watches.is_answer_owed
 
+    def has_watches(self) -> bool:
+        return not self._watches.is_empty
+
     def get_seen_epoch(self) -> str | None:
         return self._epoch
 

@@ -63,6 +63,8 @@ class TransportListener(Protocol):
 
     def has_requests(self) -> bool: ...
 
+    def has_watches(self) -> bool: ...
+
     def get_seen_epoch(self) -> str | None:
         """Returns the epoch that a node must have or have retired to welcome the client."""
 
@@ -380,6 +382,7 @@ class Transport:
         liveness = Liveness(
             options,
             is_answer_owed=self._listener.is_answer_owed,
+            has_watches=self._listener.has_watches,
             get_failed_probe_count=lambda: self._failed_probe_count,
             send_ping=lambda: self.send_frame("ping", {}),
             on_suspect=lambda: self._start_move("silence"),

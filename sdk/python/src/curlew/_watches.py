@@ -64,6 +64,10 @@ class Watches:
         self._held_replies: deque[HeldReply] = deque()
 
     @property
+    def is_empty(self) -> bool:
+        return not self._entries
+
+    @property
     def is_answer_owed(self) -> bool:
         return bool(self._unanswered_ids)
 
