@@ -2,7 +2,7 @@
 
 ## Problem
 
-The demo suggests killing the leader, which usually also serves the console. In a model's trial, every member then showed as `unknown`.
+The demo suggests killing the leader, which usually also serves the console. In a model-labelled trial, every member then showed as `unknown`.
 The page could not do better, because no node knew another's client address.
 
 ## Options

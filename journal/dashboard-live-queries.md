@@ -3,7 +3,7 @@
 ## Problem
 
 The map came from live queries, but the feed and two counts came from room events, with one more query for each address. Events and
-results do not advance together, so the feed could call a job assigned while the map showed it open. A model's trial in Chromium also
+results do not advance together, so the feed could call a job assigned while the map showed it open. A model-labelled trial in Chromium also
 found that one job at 0, 0 shrank the city to a dot for good, and that the page kept the name of a frozen node after leaving it.
 
 ## Decisions
@@ -21,7 +21,7 @@ Only the chosen options were built.
 
 ## A wrong guess
 
-I took the stale node name to need a listener on the client's state, and added one. The test that freezes the named node also passed
+The stale node name seemed to need a listener on the client's state, so one was added. The test that freezes the named node also passed
 without it: a move now reloads every live query, which the `StalenessMonitor` reports. The listener was removed, and the test stays.
 
 ## Figures

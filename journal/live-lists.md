@@ -1,5 +1,7 @@
 # Live lists in the client
 
+[Live queries](live-queries-in-the-typescript-client.md) have since replaced the design in this entry.
+
 ## Problem
 
 The dashboard had its own code to apply events to a snapshot and to join again after a gap, and every application would have

@@ -1,9 +1,9 @@
 # Live queries on a node
 
 The node had to keep 200,000 watched queries current at 5,000 writes a second, and let a gateway show all of a connection's queries at one
-cursor. A slow query was to delay only its own watchers. `watch-delivery.md` covers the gateway.
+cursor. A slow query was to delay only its own watchers. [Another entry](watch-delivery.md) covers the gateway.
 
-Unless marked as idle, figures are from one 32-core Xeon machine that other builds and tests loaded heavily. Each has its load average. Options without figures were reasoned about, and not built.
+Unless marked as idle, figures are from one 32-core Xeon machine under heavy load from other processes. Each has its load average. Options without figures were reasoned about, and not built.
 
 ## A common cursor under constant writes
 

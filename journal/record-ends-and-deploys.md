@@ -1,5 +1,7 @@
 # Keeping a live list equal to its query
 
+A live list is now a [live query](live-queries-in-the-typescript-client.md). Record ends and the `$deploys` rooms remain for listeners of rooms.
+
 ## The problems
 
 Each was reproduced through the public client.

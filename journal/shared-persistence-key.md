@@ -1,5 +1,7 @@
 # Several clients on one persistence key
 
+[Locked slots](client-slots.md) have since replaced the design in this entry.
+
 Two tabs that used one key offline overwrote each other's value, and one tab's saved mutation was lost after `saveState()` had resolved.
 
 | Option | Verdict |
