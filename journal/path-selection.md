@@ -33,6 +33,21 @@ cost under 100 ms. The rule has no probes or backoff of its own any more: it bri
 
 Only the chosen options were built, so the others' verdicts are reasoning.
 
+## Measured
+
+Debug builds, five nodes and three gateways in network namespaces, 2,500 calls a second, and faults of 20 s. The machine had 32 cores, and other work held
+its load average at 58 to 145. Each cell has two runs. The old version was not run alternately, so compare only roughly with the first table.
+
+| Fault | Late share during the fault | In its last 10 s | What the gateways did |
+|---|--:|--:|---|
+| A follower has half its bandwidth | 1.08%, 1.15% | 0%, 0.30% | One move for `slow`, and no return |
+| 20% loss between the leader and the gateways | 2.83%, 1.61% | 0%, 0% | Each relayed once, until after the fault |
+
+That is 0.2 to 0.6 late seconds. The 0.30% misses the target of 0.1%. That run had a load average of 120 and no move in its last 10 s, and the cause was not found.
+In three regions, the gateways' median reads with a cursor took 2.3 to 3.9 ms, after one move each.
+
+The probes' cost in CPU was not measured. A busy shard sends each node ten a second, as many as it gets statuses, and about 4 KB a second each way.
+
 ## What failed
 
 - **Dating records by the first report from any node.** A follower that lagged by 60 ms measured as 0, because the other nodes' reports are 100 ms apart.
@@ -42,3 +57,9 @@ Only the chosen options were built, so the others' verdicts are reasoning.
   the existing scenario moved a stream. The verdict now needs the node's own answer to a second probe.
 - **A trial of a relay that always ran for 2 s.** It kept a link open after one pause of the leader. It now ends once the direct path measures well.
 - **Probing links that have yet to connect.** A listed node that was down got a probe at every attempt.
+
+## Open: the other shards
+
+Only the shards that left a slow node remember it. Balancing can send each other shard to the emptied node once, for about a second. The intended fix is that
+a ready follower which loses a stream out of turn says so for 30 s, doubling, and attracts none meanwhile. A first version still let one stream of 13 move to a follower
+that had paused for 300 ms.
