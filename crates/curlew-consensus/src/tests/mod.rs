@@ -13,6 +13,7 @@ mod node;
 mod operator;
 mod random_faults;
 mod replication;
+mod returning_members;
 mod rollbacks;
 mod sealing;
 mod slow_environments;

@@ -8,7 +8,7 @@ use super::operator::{
 };
 use crate::AdminError;
 
-fn commit_on(cluster: &mut Cluster, side: &[usize], entry_count: usize) {
+pub(super) fn commit_on(cluster: &mut Cluster, side: &[usize], entry_count: usize) {
     let find_leader = |cluster: &Cluster| {
         side.iter()
             .copied()
@@ -25,7 +25,7 @@ fn commit_on(cluster: &mut Cluster, side: &[usize], entry_count: usize) {
 }
 
 /// Cuts off a follower and recovers it alone, beside a working majority. Returns it first.
-fn recover_beside_majority<const N: usize>() -> (Cluster, [usize; N]) {
+pub(super) fn recover_beside_majority<const N: usize>() -> (Cluster, [usize; N]) {
     let (mut cluster, mut nodes) = start_cluster::<N>();
     nodes.rotate_right(1);
     cluster.isolate(&nodes[..1]);
@@ -36,7 +36,12 @@ fn recover_beside_majority<const N: usize>() -> (Cluster, [usize; N]) {
 /// Heals the network, and checks that `old_side` stops with its data while `recovered` keeps serving its own. Then
 /// readmits `old_side`, which holds `missing_count` records that `recovered` lacks.
 #[track_caller]
-fn check_recovery_is_final(cluster: &mut Cluster, recovered: usize, old_side: &[usize], missing_count: u64) {
+pub(super) fn check_recovery_is_final(
+    cluster: &mut Cluster,
+    recovered: usize,
+    old_side: &[usize],
+    missing_count: u64,
+) {
     cluster.wait_until("the recovered node is ready", |cluster| cluster.is_ready(recovered));
     cluster.run_for(milliseconds(10));
     let state = cluster.get_process(recovered).state.clone();
