@@ -132,6 +132,9 @@ pub(crate) fn write_row(
     }
 }
 
+/// The id under which [`SERIALS_TREE`] holds the serial key that a new table starts after. No table has it.
+pub(crate) const FUTURE_TABLES: TableId = TableId(u32::MAX);
+
 /// Returns the highest serial key that `table` has ever held, or 0.
 pub(crate) fn read_serial(store: &impl ReadStore, table: TableId) -> i64 {
     store.get(SERIALS_TREE, &table.0.to_be_bytes()).map_or(0, decode_value)
@@ -147,6 +150,13 @@ pub(crate) fn skip_serial_blocks(store: &mut impl WriteStore, table: TableId, bl
     let serial = read_serial(store, table);
     let skipped_count = (i64::from(block_count) << 32).min((MAX_SAFE_INTEGER - serial) / 2);
     write_serial(store, table, serial + skipped_count);
+}
+
+/// Makes the new `table` start after the skipped keys. Lost records may have created it before, and assigned those.
+pub(crate) fn initialize_serial(store: &mut impl WriteStore, table: TableId) {
+    if let serial @ 1.. = read_serial(store, FUTURE_TABLES) {
+        write_serial(store, table, serial);
+    }
 }
 
 pub(crate) fn delete_serial(store: &mut impl WriteStore, table: TableId) {

@@ -92,12 +92,13 @@ impl State {
         self.lineage = Arc::new(lineage);
     }
 
-    /// Makes every table skip `block_count` blocks of serial keys, because lost records may have assigned them.
+    /// Makes every present and future table skip `block_count` blocks of serial keys, because lost records may have assigned them.
     /// It adds no record, so it is only for the start of an epoch.
     pub fn advance_serial_keys(&mut self, block_count: u16) {
         for table in self.deployment.catalog.tables().filter(|table| table.has_serial_key()) {
             rows::skip_serial_blocks(&mut self.trees, table.id, block_count);
         }
+        rows::skip_serial_blocks(&mut self.trees, rows::FUTURE_TABLES, block_count);
     }
 
     /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.

@@ -101,6 +101,12 @@ impl History {
                 // Only a restore starts a log after earlier entries.
                 if let Some((_, version)) = self.entries.last().filter(|_| entry.index.0 == 1) {
                     self.state = super::restore::load_backup(version);
+                    self.state.advance_serial_keys(1);
+                }
+                if let Some(block_count @ 1..) =
+                    entry.membership.as_ref().map(|first| first.count_lossy_recoveries())
+                {
+                    self.state.advance_serial_keys(block_count as u16);
                 }
                 self.state.set_epoch(*epoch, config)
             }

@@ -23,7 +23,7 @@ use self::tasks::{list_changed_ids, list_cron_effects, migrate_tasks};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::{check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks};
-use crate::rows::{delete_serial, get_index_tree, get_table_tree};
+use crate::rows::{delete_serial, get_index_tree, get_table_tree, initialize_serial};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
 
@@ -292,6 +292,11 @@ impl Deployment {
         for table in old.tables().filter(|table| new.get_table_by_id(table.id).is_none()) {
             trees.remove_tree(get_table_tree(table.id));
             delete_serial(trees, table.id);
+        }
+        for table in
+            new.tables().filter(|table| table.has_serial_key() && old.get_table_by_id(table.id).is_none())
+        {
+            initialize_serial(trees, table.id);
         }
         for (_, index) in list_indexes_missing_from(old, new) {
             trees.remove_tree(get_index_tree(index.id));

@@ -4,6 +4,7 @@ use curlew_launcher::LocalCluster;
 use serde_json::json;
 
 use crate::backups::{create_bulk_command, start_uninitialized_cluster, take_backup};
+use crate::deploys::deploy_source;
 use crate::support::*;
 
 const BLOCK_KEY_COUNT: u64 = 1 << 32;
@@ -22,6 +23,28 @@ fn each_restore_of_one_backup_can_have_its_own_block_of_keys() {
         run_successful(create_bulk_command(&cluster, "restore", directory.path()).args(flags));
         assert_eq!(create_job(&cluster), block_count * BLOCK_KEY_COUNT + 2);
     }
+}
+
+#[test]
+fn a_table_that_the_backup_lacks_skips_its_lost_keys_when_it_is_deployed_again() {
+    let deploy_and_create_job = |cluster: &LocalCluster| {
+        let application = r#"
+            export const jobs = table({ id: t.serial(), zone: t.int() }, { primaryKey: "id" });
+            export const createJob = mutation({ args: { zone: t.int() }, handler: (ctx, job) => ctx.db.insert(jobs, job) });"#;
+        deploy_source(cluster, application, &[]).unwrap();
+        create_job(cluster)
+    };
+    let source = start_empty_cluster(1);
+    deploy_source(&source, "export const noop = mutation({ handler() {} });", &[]).unwrap();
+    let (directory, _) = take_backup(&source);
+    assert_eq!(deploy_and_create_job(&source), 1);
+
+    let mut cluster = start_uninitialized_cluster(2);
+    run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    cluster.nodes_mut().iter_mut().for_each(|node| node.restart().unwrap());
+    cluster.wait_until_ready().unwrap();
+    assert_eq!(deploy_and_create_job(&cluster), BLOCK_KEY_COUNT + 1);
+    cluster.run_admin_command(["verify"]).unwrap();
 }
 
 #[test]
