@@ -23,12 +23,14 @@ an event stream, and the advance of a connection's other watches each claim that
 The first 12,000 seeds compared 728,000 changed results. Of those seeds, 8 failed to finish their requests beside a sealed or removed
 node, and none failed a check of live queries. The simulator's operator and its recovery checks have been rewritten since.
 
-Ten planted bugs are each caught, the latest at seed 138. What went wrong on the way:
+At `855c3c0`, 5,998 of seeds 0 to 5,999 passed. Seed 2331 failed a check of seals, and seed 2768 one of a room's gap notice.
+
+Ten planted bugs were each caught by seed 138. They were not planted again after the session that only watches was added. What went wrong on the way:
 
 - A gateway that ignores an overdue link was not caught, and the run's event count hardly changed. It presumably leaves such a node
   first. That planted bug was dropped, so the seeds say little about that flag.
 - A gateway that waits 60 s for a starved watch was caught by one seed in 2,000. Every session mutated, and a session that mutates stops
-  being live after 250 ms by itself. Each seed now also has a session that only watches.
+  being live after 250 ms by itself. Each seed with watches now also has a session that only watches.
 - No simulated query takes time, so 400 seeds had only 15 `behind` frames. Some seeds now delay the threads of live queries on purpose.
 - `$getLastMutationId` is not in the seeds. The audit checks it.
 
