@@ -151,6 +151,7 @@ then, and [the manual](../README.md#documentation) describes it as it is. The `b
 - [A review of the seams between crates](code-review.md)
 - [Second reading of the second design's unsafe code](second-reading.md)
 - [A second reading of the changed tests](changed-tests.md)
+- [A review of the tests that changed after 46df65c](review-of-the-sealed-recovery-tests.md)
 - [Where the documents promised too little, or disagreed](documented-promises.md)
 - [A new user's trial](new-user-trial.md)
 
