@@ -27,7 +27,7 @@ None of these found a bug.
 | `random_load_at_the_limit_keeps_every_promise` | It adds rounds until its coverage assertion holds. Every safety check runs in every round. |
 | `the_session_commits_what_a_short_queue_admits` | The sum is still exact, and at most one call may be parked. |
 | A crashed `setItem` throws, and no longer hangs | The storage holds the same values after the crash. |
-| The small node of `size_limits.rs` has 384 MiB in place of 256 | Its limit for each interpreter is unchanged. The cost is real, and is in the changelog. |
+| The small node of `size_limits.rs` had 384 MiB in place of 256 | Its limit for each interpreter was unchanged. It has 256 MiB again, since the limit no longer counts watch workers. |
 
 ## Weaker, and accepted
 
