@@ -11,6 +11,7 @@ pub(super) struct Command {
     /// When its response arrived.
     ended_at: Option<Duration>,
     is_refused: bool,
+    pub has_succeeded: bool,
 }
 
 impl Command {
@@ -29,13 +30,21 @@ pub(super) struct CommandLog {
 
 impl CommandLog {
     pub fn add_command(&mut self, request: AdminRequest) -> CommandIndex {
-        self.commands.push(Command { request, ended_at: None, is_refused: false });
+        self.commands.push(Command { request, ended_at: None, is_refused: false, has_succeeded: false });
         self.commands.len() - 1
     }
 
     /// Notes the response to the command `index`, and returns its request.
-    pub fn end_command(&mut self, index: CommandIndex, now: Duration, is_refused: bool) -> &AdminRequest {
-        (self.commands[index].ended_at, self.commands[index].is_refused) = (Some(now), is_refused);
+    pub fn end_command(
+        &mut self,
+        index: CommandIndex,
+        now: Duration,
+        is_refused: bool,
+        has_succeeded: bool,
+    ) -> &AdminRequest {
+        let command = &mut self.commands[index];
+        (command.ended_at, command.is_refused, command.has_succeeded) =
+            (Some(now), is_refused, has_succeeded);
         self.check_effects();
         &self.commands[index].request
     }

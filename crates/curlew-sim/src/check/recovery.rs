@@ -104,7 +104,8 @@ impl World {
         for (text, path) in REFUSALS {
             self.checker.coverage.record_if(refusal.is_some_and(|error| error.message.contains(text)), path);
         }
-        let request = self.checker.recovery.commands.end_command(index, self.now, refusal.is_some());
+        let request =
+            self.checker.recovery.commands.end_command(index, self.now, refusal.is_some(), result.is_ok());
         if let (AdminRequest::ReadmitMember { name }, Ok(body)) = (request, result) {
             let disk = &self.servers[parse_host(name)].disk;
             let report: ReadmitReport = serde_json::from_str(body).expect("the response is a report");
@@ -220,9 +221,13 @@ impl World {
         // A stalled driver reports its seal late.
         let process = self.servers[host].process.as_ref().expect("the node is running");
         let since = self.now.saturating_sub(MAX_COMMAND_DELAY);
-        let since = if process.disturbed_until > since { Duration::ZERO } else { since };
+        let is_late = process.disturbed_until > since;
         let effect = format!("n{host} is sealed at {:?}", self.now);
-        self.checker.recovery.commands.require_cause(effect, |command| command.was_running_since(since));
+        self.checker.recovery.commands.require_cause(effect, |command| {
+            let may_seal =
+                matches!(command.request, AdminRequest::Recover { .. }) || is_readmission_of(command, host);
+            may_seal && (is_late || (command.was_running_since(since) && !command.has_succeeded))
+        });
     }
 
     /// Checks that `host` may take part in `epoch`. Only a readmission returns it to an epoch that it was sealed in.

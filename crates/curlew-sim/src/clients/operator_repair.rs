@@ -107,7 +107,10 @@ impl Repair {
         if leader.is_some_and(|leader| list_members(&leader.membership).all(|member| member != host)) {
             None
         } else if reason.contains("curlew recover") || reason.contains("add `--from NAME`") {
-            let (lost, from) = (self.list_lost_names(world, host), self.choose_source(world)?);
+            let (mut lost, from) = (self.list_lost_names(world, host), self.choose_source(world)?);
+            if self.refusal.is_empty() && world.random.random_bool(0.2) {
+                lost.clear();
+            }
             Some((host, AdminRequest::Recover { lost, from }))
         } else if reason.contains("curlew member readmit") {
             let gateway = if world.random.random() { host } else { world.random.draw_item(&self.hosts) };
