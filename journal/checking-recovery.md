@@ -36,6 +36,9 @@ Each has a test in `curlew-consensus/src/tests/sealing.rs`. The rates are those 
 
 The model could not find bug 7, because it takes every silent node as named. The simulator could not find bug 6 until it ran two recoveries in a row, which it now does.
 
+About 15,000 splits ran while these bugs and the checks' own false alarms were fixed. The last sweep, `run --only-splits --first 22000 --count 14000`, passed all its 3,058 seeds.
+It took 11 minutes on 5 threads of a debug build, on an overloaded 32-core machine.
+
 ## Wrong guesses
 
 - Two records with the same origin and time are the same record. Both sides of a split run a due task in the same millisecond. Histories are now compared by entries.
@@ -43,6 +46,14 @@ The model could not find bug 7, because it takes every silent node as named. The
 - A node that leaves its seal has a new id. It leaves it when the checkpoint is installed, before it has one, so the first fix of bug 2 missed that case.
 - Every member that a new epoch leaves out was named in `--lost`. A recovery also commits an addition that no survivor knew to be committed.
 - "A node joins only its latest seal's epoch" needs two commands to matter. With two commands the model also needs a wipe.
+
+## Planted bugs
+
+Nine were written for the new rule, and seeds 0 to 1,999 caught seven at once. To save builds, one copy held all nine behind an environment variable.
+
+- Leaving out a silent member was harmless, because the fix of bug 7 checks the members again after the seals. The planted bug now removes both checks.
+- Accepting a late request to seal is not caught by 2,000 seeds. A recovery gives its sender a new id, so the request matters only after an aborted command. It is no longer
+  planted, and a scenario in `recovery_beside_majority` covers it.
 
 ## The model's sizes
 

@@ -345,7 +345,8 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "leave-out-silent-member",
-        edits: &[("curlew-consensus/src/recovery.rs", "silent_names.iter().any(|name| !self.lost_names.contains(name))", "false")],
+        edits: &[("curlew-consensus/src/recovery.rs", "find(|name| is_new(name))", "find(|name| is_new(name) && false)"),
+("curlew-consensus/src/recovery.rs", "silent_names.iter().any(|name| !self.lost_names.contains(name))", "false")],
     },
     Bug {
         name: "recover-from-oldest-log",
@@ -359,10 +360,6 @@ pub const BUGS: &[Bug] = &[
         name: "forget-seal-at-restart",
         edits: &[("curlew-consensus/src/node.rs", "seal: self.seal.get_seal().cloned(),
             term,", "seal: None, term,")],
-    },
-    Bug {
-        name: "accept-late-seal",
-        edits: &[("curlew-consensus/src/seal.rs", "self.changed_at < observed_at && now < observed_at.saturating_add(MAX_COMMAND_AGE)", "true")],
     },
     Bug {
         name: "stop-only-at-successor",
