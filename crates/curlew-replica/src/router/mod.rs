@@ -357,6 +357,7 @@ impl Router {
                 stream_count: self.movable_streams.get_stream_count(),
                 query_wait_us: self.query_wait.as_micros() as u32,
                 is_balancing_turn: false,
+                has_lost_streams: self.movable_streams.has_lost_streams(now.monotonic),
             },
             node,
         })
@@ -456,7 +457,8 @@ impl StateMachine for Router {
             }
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
-                self.movable_streams.remove_link(link);
+                let is_ready_follower = self.is_ready() && self.consensus.role == Role::Follower;
+                self.movable_streams.remove_link(now.monotonic, link, is_ready_follower);
                 self.subscriptions.close_link(link, outbox);
                 self.deferred_history.retain(|request| request.link != link);
             }
