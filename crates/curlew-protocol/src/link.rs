@@ -396,9 +396,6 @@ pub struct NodeLoad {
     /// Whether this link's stream may now move to a node with fewer streams. A node's streams take turns, because
     /// all of them would otherwise react to the same counts.
     pub is_balancing_turn: bool,
-    /// Whether a stream has recently left the node out of turn. The node may be slow under load, so its low
-    /// `stream_count` attracts no stream.
-    pub has_lost_streams: bool,
 }
 
 /// The load of one gateway process.

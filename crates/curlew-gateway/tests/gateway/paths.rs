@@ -97,8 +97,7 @@ fn a_stream_moves_to_a_node_with_fewer_streams_only_in_its_turn_and_within_the_m
         simulation.cluster.nodes[node].load = NodeLoad::default();
         simulation.cluster.nodes[3 - node] = other_follower;
         emit_events(&mut simulation, 1_000);
-        simulation.cluster.nodes[node].load =
-            NodeLoad { stream_count, is_balancing_turn, ..NodeLoad::default() };
+        simulation.cluster.nodes[node].load = NodeLoad { stream_count, is_balancing_turn, query_wait_us: 0 };
         emit_events(&mut simulation, 1_000);
         assert_eq!(get_streaming_node(&simulation), expected_node);
         let seq = simulation.cluster.commit(&["a"], &json!(null)).position.seq;

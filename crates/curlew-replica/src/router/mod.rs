@@ -357,7 +357,6 @@ impl Router {
                 stream_count: self.movable_streams.get_stream_count(),
                 query_wait_us: self.query_wait.as_micros() as u32,
                 is_balancing_turn: false,
-                has_lost_streams: self.movable_streams.has_lost_streams(now.monotonic),
             },
             node,
         })
@@ -457,8 +456,7 @@ impl StateMachine for Router {
             }
             RouterInput::LinkClosed(link) => {
                 self.streams.close(link);
-                let is_ready_follower = self.is_ready() && self.consensus.role == Role::Follower;
-                self.movable_streams.remove_link(now.monotonic, link, is_ready_follower);
+                self.movable_streams.remove_link(link);
                 self.subscriptions.close_link(link, outbox);
                 self.deferred_history.retain(|request| request.link != link);
             }

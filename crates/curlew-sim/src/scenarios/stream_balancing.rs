@@ -5,30 +5,21 @@ use std::collections::BTreeMap;
 use super::{create_calm_config, ms, run_worlds};
 use crate::config::Config;
 use crate::coverage::Path;
-use crate::host::{Exit, ThreadKind};
+use crate::host::Exit;
 use crate::world::{HostId, World};
 
 const MEMBER_COUNT: usize = 5;
 const GATEWAY_COUNT: usize = 13;
 
-fn create_config(seed: u64) -> Config {
-    Config { standalone_gateway_count: GATEWAY_COUNT, ..create_calm_config(MEMBER_COUNT, seed) }
-}
-
-fn count_streams(world: &World) -> BTreeMap<HostId, usize> {
+/// Asserts that the streams soon spread evenly over `follower_count` followers, and then stay.
+fn check_balance(world: &mut World, follower_count: usize) {
+    world.run_for(ms(3000));
     let mut stream_counts = BTreeMap::<HostId, usize>::new();
     for server in &world.servers[world.get_nodes().end..] {
         *stream_counts
             .entry(server.process.as_ref().unwrap().gateway.get_stream_node().unwrap())
             .or_default() += 1;
     }
-    stream_counts
-}
-
-/// Asserts that the streams soon spread evenly over `follower_count` followers, and then stay.
-fn check_balance(world: &mut World, follower_count: usize) {
-    world.run_for(ms(3000));
-    let stream_counts = count_streams(world);
     assert!(!stream_counts.contains_key(&world.find_leader().unwrap()), "{stream_counts:?}");
     let even_counts = GATEWAY_COUNT / follower_count..=GATEWAY_COUNT.div_ceil(follower_count);
     assert_eq!(stream_counts.len(), follower_count, "{stream_counts:?}");
@@ -41,6 +32,8 @@ fn check_balance(world: &mut World, follower_count: usize) {
 
 #[test]
 fn streams_spread_evenly_over_the_followers_after_a_start_a_failover_and_a_restart() {
+    let create_config =
+        |seed| Config { standalone_gateway_count: GATEWAY_COUNT, ..create_calm_config(MEMBER_COUNT, seed) };
     run_worlds(create_config, |world| {
         world.set_up_cluster();
         check_balance(world, MEMBER_COUNT - 1);
@@ -49,22 +42,6 @@ fn streams_spread_evenly_over_the_followers_after_a_start_a_failover_and_a_resta
         check_balance(world, MEMBER_COUNT - 2);
         world.start_process(leader);
         world.wait_until("every member is ready", |world| world.are_members_ready());
-        check_balance(world, MEMBER_COUNT - 1);
-    });
-}
-
-#[test]
-fn a_follower_that_lost_its_streams_attracts_no_other_gateway_for_30_s() {
-    run_worlds(create_config, |world| {
-        world.set_up_cluster();
-        check_balance(world, MEMBER_COUNT - 1);
-        let follower = *count_streams(world).keys().next().unwrap();
-        world.stall_threads(follower, &ThreadKind::ALL, ms(300));
-        for elapsed_s in 1..30 {
-            world.run_for(ms(1000));
-            assert_eq!(count_streams(world).get(&follower), None, "after {elapsed_s} s");
-        }
-        world.run_for(ms(1500));
         check_balance(world, MEMBER_COUNT - 1);
     });
 }

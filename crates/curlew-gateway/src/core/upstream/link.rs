@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_protocol::link::{LinkStatus, NodeLoad, RequestId, Role, STATUS_INTERVAL_MS};
+use curlew_protocol::link::{LinkStatus, NodeLoad, RequestId, Role};
 
 use super::binding::Affiliation;
 use super::meter::{Delay, PathMeter};
@@ -17,8 +17,6 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(2);
 const OPEN_TIMEOUT: Duration = Duration::from_millis(3_500);
 /// How long a new link may take to deliver its first status, before its address counts as silent.
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A longer gap between two statuses shows that the node has missed one.
-const MAX_STATUS_GAP: Duration = Duration::from_millis(STATUS_INTERVAL_MS * 3 / 2);
 /// The delay before a closed link is opened again.
 pub(super) const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -34,9 +32,6 @@ pub(super) struct Link {
     pub affiliation: Affiliation,
     /// Whether that cluster is not known to be the shard's. The link then carries nothing but statuses.
     pub is_foreign: bool,
-    /// When the last status arrived, and when the last one after a missed status did.
-    status_at: Duration,
-    resumed_at: Duration,
     pub meter: PathMeter,
     /// The delay of events and queries on this path, as of the last round of probes.
     pub delay: Option<Delay>,
@@ -52,8 +47,6 @@ impl Link {
             status: None,
             affiliation: Affiliation::Pending,
             is_foreign: false,
-            status_at: now,
-            resumed_at: now,
             meter: PathMeter::default(),
             delay: None,
         }
@@ -69,18 +62,6 @@ impl Link {
 
     pub fn get_load(&self) -> NodeLoad {
         self.status.as_ref().map(|status| status.load).unwrap_or_default()
-    }
-
-    pub fn record_status_time(&mut self, now: Duration) {
-        if now >= std::mem::replace(&mut self.status_at, now) + MAX_STATUS_GAP {
-            self.resumed_at = now;
-        }
-    }
-
-    /// Returns whether the node has missed no recent status. The first status after a pause can precede the node's
-    /// discovery that its streams have left.
-    pub fn has_current_load(&self, now: Duration) -> bool {
-        (self.resumed_at + MAX_STATUS_GAP..self.status_at + MAX_STATUS_GAP).contains(&now)
     }
 
     /// Sends the probe of round `round_id`, unless the link has had it.

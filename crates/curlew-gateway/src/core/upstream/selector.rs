@@ -102,7 +102,6 @@ impl PathSelector {
     /// Takes the measurements from a `response` of any `link`.
     pub fn record_response(&mut self, now: Duration, link: &mut Link, response: &LinkResponse) {
         match response {
-            LinkResponse::Status(_) => link.record_status_time(now),
             LinkResponse::Events { events, frontier, .. } => {
                 self.insert_record(now, link, frontier.seq);
                 if !events.is_empty() {
@@ -305,7 +304,6 @@ impl PathSelector {
             return Some(create_proposal(link, Cause::Preferred));
         }
         let link = (links.filter(|link| self.has_balancing_turn && self.get_preference(link) == preference))
-            .filter(|link| !link.get_load().has_lost_streams && link.has_current_load(now))
             .min_by_key(|link| link.get_load().stream_count)?;
         (link.get_load().stream_count < active.get_load().stream_count.saturating_sub(1))
             .then(|| create_proposal(link, Cause::Balance))
