@@ -269,7 +269,10 @@ impl Summary {
             observations.crashes_us.clone()
         };
         let costs = compute_fault_costs(&deliveries.slots, &interval_us, &crashes_us);
-        let before_faults_us = interval_us.start..*crashes_us.first().unwrap_or(&interval_us.end);
+        // A fault that an election revealed can be in the warm-up.
+        let first_fault_us =
+            crashes_us.first().map(|&time_us| time_us.clamp(interval_us.start, interval_us.end));
+        let before_faults_us = interval_us.start..first_fault_us.unwrap_or(interval_us.end);
         let is_capacity = workload.shape == LoadShape::Capacity;
         let rejection_slots = measurer.measure_rejections(&interval_us);
         let criteria = [

@@ -225,6 +225,9 @@ async fn faults_at_a_url_are_found_from_elections_or_read_from_a_file() {
             cluster.wait_for_leader().unwrap();
             cluster.start_all().unwrap();
         }
+        while let Some(line) = lines.next_line().await.unwrap() {
+            eprintln!("{line}");
+        }
         let summary: Value = serde_json::from_slice(&child.wait_with_output().await.unwrap().stdout).unwrap();
         assert_eq!(summary["violation_count"], 0, "{summary}");
         assert_eq!(summary["late_seconds"].as_array().map(Vec::len), Some(1), "{summary}");
