@@ -311,6 +311,8 @@ test.for([
       JSON.stringify(
         readFixture(`saved-state-${name}.txt`)
           .replaceAll("imported", key)
+          // The fixtures have the cursors of a scripted node. A real cursor starts with its epoch.
+          .replaceAll('"scursor-', '"se1-')
           .replace(/(?<="session":"s).{8}/g, sessionPrefix),
       );
     const writeLocalValue = () =>
