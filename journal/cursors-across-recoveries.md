@@ -42,7 +42,17 @@ needs no knowledge of boots, and has three costs, because an election is far mor
 |---|---|
 | The state remembered 64 branches, so a cursor got a gap notice after 64 elections. | It remembers 4,096. |
 | Each join's answer carried all ended branches. | It carries only the branch of the request's cursor. |
-| Each WebSocket gets a heartbeat with the new branch, at the moment at which delayed replies are due. | The heartbeat is queued at once, so it precedes later events, but is written with a backlog's priority. Appending it without scheduling any write was rejected, because a reader of the history waits for an empty outbox. The effect on a failover was not measured. |
+| Each WebSocket gets a heartbeat with the new branch, at the moment at which delayed replies are due. | A flag on the connection adds the heartbeat to the write of its next events. |
+
+The first version queued that heartbeat for every socket at once, with a backlog's priority. The guess that this priority made it free was wrong.
+`curlew-bench failover --rows 1000000 --tasks 400000 --connections 15000 --kills 3 --duration-s 24` ran on an idle 32-core AMD EPYC virtual machine, the
+last two versions alternately:
+
+| Version | Late share | Read p99, ms |
+|---|--:|--:|
+| 46df65c, without a branch in every term | 0.067%, 0.043%, 0.051% | 8.9, 7.8, 8.2 |
+| 5a2a85b, a heartbeat for every socket | 0.113%, 0.088%, 0.105% | 10.6, 7.1, 10.3 |
+| 6379219, with the next events | 0.059%, 0.045%, 0.041% | 7.5, 6.3, 6.1 |
 
 A cursor without a branch is still accepted, so clients of a382b02 keep resuming, and get no gap notice after a rollback of all disks.
 

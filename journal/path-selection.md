@@ -63,3 +63,6 @@ The probes' cost in CPU was not measured. A busy shard sends each node ten a sec
 Only the shards that left a slow node remember it. Balancing can send each other shard to the emptied node once, for about a second. The intended fix is that
 a ready follower which loses a stream out of turn says so for 30 s, doubling, and attracts none meanwhile. A first version still let one stream of 13 move to a follower
 that had paused for 300 ms.
+
+Commit 5a4a636 completes that version, and passes a scenario with 13 gateways. It needs a second rule for a node that has missed a status, and it takes a gateway's
+exit for a fault, which stops the balancing towards its nodes for 30 s. Commit f2785e5 therefore removes it.
