@@ -345,30 +345,60 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "leave-out-silent-member",
-        edits: &[("curlew-consensus/src/recovery.rs", "find(|name| is_new(name))", "find(|name| is_new(name) && false)"),
-("curlew-consensus/src/recovery.rs", "silent_names.iter().any(|name| !self.lost_names.contains(name))", "false")],
+        edits: &[
+            (
+                "curlew-consensus/src/recovery.rs",
+                "find(|name| is_new(name))",
+                "find(|name| is_new(name) && false)",
+            ),
+            (
+                "curlew-consensus/src/recovery.rs",
+                "silent_names.iter().any(|name| !self.lost_names.contains(name))",
+                "false",
+            ),
+        ],
     },
     Bug {
         name: "recover-from-oldest-log",
-        edits: &[("curlew-consensus/src/recovery.rs", "is_candidate(report)).max_by_key(", "is_candidate(report)).min_by_key(")],
+        edits: &[(
+            "curlew-consensus/src/recovery.rs",
+            "is_candidate(report)).max_by_key(",
+            "is_candidate(report)).min_by_key(",
+        )],
     },
     Bug {
         name: "acknowledge-while-sealed",
-        edits: &[("curlew-consensus/src/consensus.rs", "has_valid_id() && !node.seal.is_sealed();", "has_valid_id();")],
+        edits: &[(
+            "curlew-consensus/src/consensus.rs",
+            "has_valid_id() && !node.seal.is_sealed();",
+            "has_valid_id();",
+        )],
     },
     Bug {
         name: "forget-seal-at-restart",
-        edits: &[("curlew-consensus/src/node.rs", "seal: self.seal.get_seal().cloned(),
-            term,", "seal: None, term,")],
+        edits: &[(
+            "curlew-consensus/src/node.rs",
+            "seal: self.seal.get_seal().cloned(),
+            term,",
+            "seal: None, term,",
+        )],
     },
     Bug {
         name: "stop-only-at-successor",
-        edits: &[("curlew-consensus/src/sealing.rs", "(retires_own || !is_in_lineage(node, reported.history.epoch))", "retires_own")],
+        edits: &[(
+            "curlew-consensus/src/sealing.rs",
+            "(retires_own || !is_in_lineage(node, reported.history.epoch))",
+            "retires_own",
+        )],
     },
     Bug {
         name: "rejoin-without-readmission",
-        edits: &[("curlew-consensus/src/sealing.rs", "update_seal(node, |seal| seal.record_if_formed(reported));", "update_seal(node, |seal| seal.record_if_formed(reported));
-            if retires_own && is_latest { set_successor(node, reported.history.epoch); }")],
+        edits: &[(
+            "curlew-consensus/src/sealing.rs",
+            "update_seal(node, |seal| seal.record_if_formed(reported));",
+            "update_seal(node, |seal| seal.record_if_formed(reported));
+            if retires_own && is_latest { set_successor(node, reported.history.epoch); }",
+        )],
     },
     Bug {
         name: "replace-data-without-keeping-it",

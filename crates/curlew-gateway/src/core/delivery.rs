@@ -211,7 +211,7 @@ impl Core {
 
     /// Names a new branch ahead of the next events of connection `id`, in the same write. An election therefore
     /// causes no write by itself.
-    fn queue_new_branch(&mut self, id: ConnectionId) {
+    pub(super) fn queue_new_branch(&mut self, id: ConnectionId) {
         let connection = &self.connections[id];
         if connection.needs_branch
             && connection.listener.has_unread()

@@ -118,6 +118,7 @@ impl Core {
         }
         let Some(limit) = self.get_stream_limit(connection_id) else { return };
         self.drop_withheld_events(connection_id, &mut events);
+        self.queue_new_branch(connection_id);
         for gap in gaps {
             let gap_rooms =
                 self.rooms.find_listener_gap_rooms(&self.connections[connection_id].listener, gap);

@@ -212,7 +212,8 @@ impl World {
                 && !membership.is_forming()
                 && !self.checker.includes_epoch(epoch, other)
         };
-        if epoch != Epoch::default()
+        // A node with a damaged log and no checkpoint has an epoch that its status does not show.
+        if (epoch != Epoch::default() || self.checker.has_lost_members())
             && (self.checker.has_unretired_epoch(epoch) || statuses.any(is_unretired))
         {
             return self.checker.coverage.record(Path::SealedBesideNewEpoch);

@@ -11,6 +11,7 @@ mod cluster_power_loss;
 mod copy_of_sole_voter;
 mod credits_of_parked_calls;
 mod deposed_leader_answers_admin;
+mod history_page_after_election;
 mod join_ahead_of_stream;
 mod live_queries;
 mod lost_refusal;
