@@ -8,7 +8,8 @@ use crate::host::Exit;
 
 #[test]
 fn the_resume_gets_no_gap_notice() {
-    let create_config = |seed| Config { room_buffer_bytes: 0, ..create_calm_config(3, seed) };
+    let create_config =
+        |seed| Config { room_buffer_bytes: 0, history_bytes_per_s: 8000, ..create_calm_config(3, seed) };
     run_worlds(create_config, |world| {
         world.set_up_cluster();
         assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
@@ -18,6 +19,11 @@ fn the_resume_gets_no_gap_notice() {
         world.join_rooms(session, vec![format_room(0)], false);
         world.run_for(ms(1000));
 
+        // The first page exhausts the budget, so the connection waits for the second through the election.
+        for padding_bytes in [3000, 0] {
+            world.start_mutation(follower, Mutation::Post { zones: vec![0], padding_bytes });
+            world.run_for(ms(50));
+        }
         world.restart_process(leader, Exit::Kill, ms(1000));
         let call = world.start_mutation(follower, Mutation::Post { zones: vec![0], padding_bytes: 0 });
         assert_eq!(world.wait_for_commit(call), None);
