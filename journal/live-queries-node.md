@@ -97,3 +97,17 @@ The worker computes each patch, so the list sends 21 kB a second on each link.
 No run had a wrong result. The runs at scale 0.3 measure a saturated machine: in the last, 40% of the rooms' events were late too.
 On the idle machine, the watches took 3.5 more cores than `peak`, which misses the target of 3. That run was not profiled. At scale 0.12, the watch workers used about 60% of the time of the new threads,
 and the subscription machine 40%. A longer period for level 0 would lower both, and would lengthen every mutation that waits for its watches.
+
+## At full size
+
+`curlew-bench live-queries --rows 2000000 --duration-s 30` ran three times for each commit, on an idle 32-core AMD EPYC virtual machine. No run had a violation.
+The two commits did not run alternately.
+
+| | 4a6b3d5 | 98d9bf7 |
+|---|--:|--:|
+| Cores of the nodes, beyond `peak` | 3.6, 3.4, 3.6 | 2.7, 3.2, 2.9 |
+| Late seconds of the follower's death | 0.25, 0.23, 0.30 | 0.13, 0.42, 0.35 |
+| Time until all watches are current, s | 1.9, 1.5, 1.8 | 1.3, 5.2, 8.2 |
+
+The recovery got worse, and the cause is not profiled. Two changes between the commits could explain it: new watches now yield to reruns, and gateways
+choose their nodes differently, where each move of a stream restarts all its watches.
