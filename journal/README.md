@@ -137,6 +137,7 @@ then, and [the manual](../README.md#documentation) describes it as it is. The `b
 - [Checking recovery in the simulator and in a model](checking-recovery.md)
 - [The history checker](history-checker.md)
 - [Fault tests on real processes](fault-tests.md)
+- [Concurrent test jobs](concurrent-test-jobs.md)
 - [Power loss on separate machines](power-loss.md)
 - [Fuzzing the decoders](fuzzing.md)
 - [Local clusters without orphans or port collisions](local-clusters.md)

@@ -74,7 +74,7 @@ async def inject_client_faults(host: Host, end_s: float) -> None:
     await restart_alone(host, is_draining=True)
 
 
-async def inject_cluster_faults(cluster: Cluster, seed: int, end_s: float) -> None:
+async def inject_node_faults(cluster: Cluster, seed: int, end_s: float) -> None:
     injector = FaultInjector(cluster, Operator(cluster, seed), seed)
     injections: list[Injection] = [
         partial(injector.stop_nodes, 1, with_leader=True),
@@ -133,7 +133,7 @@ async def run_audit(binary: Path, library: Path, directory: Path, seed: int, dur
         hosts = await create_hosts(cluster, library, seed)
         end_s = time.monotonic() + duration_s
         async with asyncio.TaskGroup() as group:
-            group.create_task(inject_cluster_faults(cluster, seed, end_s))
+            group.create_task(inject_node_faults(cluster, seed, end_s))
             for host in hosts:
                 stack.push_async_callback(host.end_all_clients)
                 group.create_task(inject_client_faults(host, end_s))
