@@ -331,6 +331,10 @@ impl Core {
             self.request_windows.remove_abandoned(|id| self.calls.contains(id) || self.requests.contains(id));
             self.expire_admin_links();
             self.rooms.evict_events(now, self.room_buffer_limit_bytes);
+            // Without probes, a stalled stream is undetected: its frontier stops together with the watch cursor.
+            if self.watches.get_size().0 > 0 {
+                self.upstream.probe_stream(now);
+            }
             let overdue_position = self.upstream.get_overdue_position(now);
             self.watches.handle_tick(now, self.upstream.is_stream_current(now), overdue_position);
         }
