@@ -120,6 +120,7 @@ pub(crate) fn explain_not_ready(node: &Node) -> Option<String> {
             "fetching a checkpoint from a peer".to_owned()
         }
         Condition::Quarantined => add_majority("checking the disk after a restart"),
+        Condition::CatchingUp if !node.has_majority() => add_majority("catching up after a restart"),
         Condition::CatchingUp => "catching up with the leader after a restart".to_owned(),
         Condition::Trusted if newest.is_forming() => {
             let names = join_names(newest.members.keys().filter(|name| newest.awaits(name)));
