@@ -65,3 +65,20 @@ Debug build, one thread each, on a busy 32-core machine. No run found a violatio
 | 3, 3, 3, 1, 0, 0 | 2,542,970 | 17 s |
 | 4, 3, 2, 1, 1, 0 | 3,467,060 | 30 s |
 | 5, 5, 2, 1, 0, 0 | 12,015,040 | 137 s |
+
+## A sweep of 100,000 seeds
+
+Seven seeds failed at a362c4b. The diagnoses are model-labelled, and come from the traces. The simulator's errors are not corrected yet.
+
+| Seed | Failure | Diagnosis |
+|---|---|---|
+| 35089 | A watch is live 2.6 s after a missed commit. | A product bug. The node's subscription thread stalled, so the stream and the watches stopped together, and only a ping with an id started a probe. A shard now probes while it has watches. |
+| 71378 | The same | The check's order of commits lacks those of a recovery. It should skip the cursors that the watch already includes. |
+| 36479 | A needless gap notice | Both rooms were refused, and the check expects their `left` frames in one order. |
+| 68580 | A late task | Two of four voters were cut off. The check applies a later configuration of three to that time. |
+| 87206 | A node changes its epoch without a command. | The command had sealed it, but a removed node's role does not show a seal. The check should read the seal. |
+| 64049 | A node is sealed without a command. | It heard of a formed epoch, as the rule demands. The check should use the epoch of the node's identity. |
+| 42550 | A node never becomes ready. | It was rolled back to the disk of an interrupted restore, which is another cluster. The simulated operator never empties it. |
+
+The probes changed the course of every seed, and seed 1273 then found another bug. A survivor that lost its leader while it caught up after a restart
+never advised `curlew recover`. Its status now names the missing majority. Neither fix has a scenario of its own.
