@@ -66,3 +66,10 @@ that had paused for 300 ms.
 
 Commit 5a4a636 completes that version, and passes a scenario with 13 gateways. It needs a second rule for a node that has missed a status, and it takes a gateway's
 exit for a fault, which stops the balancing towards its nodes for 30 s. Commit f2785e5 therefore removes it.
+
+## Slow queries are not a slow node
+
+The first version counted any wait of a node's queries. One caller's 200 slow queries then made each node in turn look slow, and the stream moved every
+second or two. In one run, 112 of those HTTP queries ended with 504 where they should be refused with 429. The fault test
+`other_callers_overtake_the_backlog_of_one_that_sends_slow_calls` failed in one run of six. A node now reports the wait only at 5,000 queries a second or
+more, which was also the condition of the mechanism that this one replaced.

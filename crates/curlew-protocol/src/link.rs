@@ -391,7 +391,7 @@ pub struct LinkStatus {
 pub struct NodeLoad {
     /// The node's movable event streams.
     pub stream_count: u32,
-    /// The mean wait for a worker of the queries that started in the last status interval.
+    /// The mean wait for a worker of the queries that started in the last status interval, or 0 if they were few.
     pub query_wait_us: u32,
     /// Whether this link's stream may now move to a node with fewer streams. A node's streams take turns, because
     /// all of them would otherwise react to the same counts.

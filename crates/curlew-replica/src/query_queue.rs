@@ -20,6 +20,8 @@ use crate::{LinkId, Measurement, Outbox, Output, Queue, Stage, WorkId};
 const MAX_WAIT: Duration = Duration::from_millis(MAX_QUERY_WAIT_MS);
 /// The waiting jobs for each running worker past which waking another pays.
 const JOBS_PER_WORKER: usize = 16;
+/// With fewer queries in a status interval, a wait comes from slow queries, which would wait on any node.
+const MIN_LOAD_QUERY_COUNT: u32 = 500;
 /// How long an answer waits for others to share its write.
 const MAX_ANSWER_DELAY: Duration = Duration::from_micros(500);
 /// A caller with a job that runs this long counts as slow.
@@ -128,10 +130,11 @@ impl QueryQueue {
         self.0.lock().blamed_work.clone()
     }
 
-    /// Returns the mean wait of the jobs that have started since the last call.
+    /// Returns the mean wait of the jobs that have started since the last call, or zero for fewer than
+    /// `MIN_LOAD_QUERY_COUNT` jobs.
     pub(crate) fn take_mean_wait(&self) -> Duration {
         let QueryWaits { query_count, total_wait } = std::mem::take(&mut self.0.lock().waits);
-        total_wait / query_count.max(1)
+        if query_count < MIN_LOAD_QUERY_COUNT { Duration::ZERO } else { total_wait / query_count }
     }
 
     /// Wakes a worker if a job waits and may start.
