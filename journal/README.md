@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code as it was
-then, and [the manual](../README.md#documentation) describes it as it is. The `bug-*.md` files each cover one bug, and are not listed here.
+then, and [the manual](../docs/README.md) describes it as it is. The files in [bugs/](bugs) each cover one bug, and are not listed here.
 
 ## Consensus and recovery
 
@@ -113,7 +113,7 @@ then, and [the manual](../README.md#documentation) describes it as it is. The `b
 - [Actions: HTTP requests from the leader](actions.md)
 - [Presence](presence.md)
 - [One table of calls](table-of-calls.md)
-- [A recovery retired an epoch that only an empty node knew](bug-empty-node-retires-epoch.md)
+- [A recovery retired an epoch that only an empty node knew](bugs/empty-node-retires-epoch.md)
 - [Replicas](replicas.md)
 - [Moving a stream when another node is clearly ahead](stream-moves.md)
 - [Spreading the gateways' streams over the followers](stream-balancing.md)

@@ -50,9 +50,9 @@ These tests are newer than a382b02, and were changed by a later fix:
 
 | Test | Change | Why it stays |
 |---|---|---|
-| `forced_recoveries_amid_faults_end_in_one_history` | An operator empties rivals before the final check. | The old test required one rival to delete its data unasked, which is [the bug](bug-rival-histories.md). Each rivalry is asserted first, and the default seeds empty 2 nodes in all. The assertion restates the fork rule, so it is no independent oracle. |
+| `forced_recoveries_amid_faults_end_in_one_history` | An operator empties rivals before the final check. | The old test required one rival to delete its data unasked, which is [the bug](bugs/rival-histories.md). Each rivalry is asserted first, and the default seeds empty 2 nodes in all. The assertion restates the fork rule, so it is no independent oracle. |
 | The consensus harness's one leader for each term | It ends once a rolled-back node's forgotten promise is broken. | Two leaders are then possible. Before, every other check ended earlier, as soon as such a node resumed. |
-| `derived_limit_leaves_memory_for_everything_else` | It no longer requires a limit of 20 GB on 32 GiB. | That [contradicts the sizing rule](bug-node-memory-limit.md), which two tests now assert. Such a node needs `--max-data-size`. |
+| `derived_limit_leaves_memory_for_everything_else` | It no longer requires a limit of 20 GB on 32 GiB. | That [contradicts the sizing rule](bugs/node-memory-limit.md), which two tests now assert. Such a node needs `--max-data-size`. |
 
 ## Dependence on timing
 
@@ -67,7 +67,7 @@ them or a random part of the servers.
 | `abort_hanging_thread` | The hanging thread is never blocked for a moment. | It waits until exactly one thread runs. |
 | The Python conformance driver | A write to standard output is whole. With `PYTHONUNBUFFERED`, a stop cut a line. | The variable is cleared. |
 | `status_verify_and_member_show_and_change_the_members` | No voter is silent during a removal. | It repeats the removal after exactly that refusal. |
-| `work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing` | The gateway does not resend the call. | No run may start after the crash, and the task still runs exactly twice. It had also found [a bug](bug-crashing-node-reruns-work.md). The reader wrote this change. |
+| `work_in_which_a_node_crashed_does_not_run_again_but_a_kill_blames_nothing` | The gateway does not resend the call. | No run may start after the crash, and the task still runs exactly twice. It had also found [a bug](bugs/crashing-node-reruns-work.md). The reader wrote this change. |
 
 The last three failed in those runs, or under load alone. The others were found by reading. A stopped Rust test also gets `EINTR` from a socket with a read
 timeout, which takes a signal and not just a busy machine, so those tests are unchanged.
@@ -96,7 +96,7 @@ The verdicts are model-labelled. The corrections in the last column are that rea
 | `calls_that_were_lent_a_credit_do_not_make_their_caller_heavy` | Another caller, and later calls | Without a flood, a light call is now refused after 1 s, so the old times could not tell light from heavy. It fails if lent calls are counted, which was run. |
 | `work_in_which_a_node_crashed_does_not_run_again_…` | No run after the crash report, in place of exactly two runs | Only the crashing node logs that line, before it exits, so any later run on any node fails. The task keeps its exact count. |
 | `status_verify_and_member_…` | It repeats one refusal. | Any other error fails. `removed_leader_hands_over_…` requires a healthy cluster to accept the first attempt, in simulated time. |
-| `each_later_run_of_a_backlog_…` | 12 runs in place of 10, and a session for each call | The extra runs are the [fix's cost](bug-slow-call-time.md), and the count is exact. The old calls shared a session without naming a `previous`, so one can lawfully be overtaken. With that set-up, call 9 got `call_skipped`, and the others took the same 12 runs. |
+| `each_later_run_of_a_backlog_…` | 12 runs in place of 10, and a session for each call | The extra runs are the [fix's cost](bugs/slow-call-time.md), and the count is exact. The old calls shared a session without naming a `previous`, so one can lawfully be overtaken. With that set-up, call 9 got `call_skipped`, and the others took the same 12 runs. |
 | `slow_calls_that_schedule_tasks_without_keys_…` | One missed time for each call | The second runs still have a record committed beside them, and the counts are exact. |
 | The oracle of consensus states | Versions from 4 must be refused, in place of from 2. | Versions 2 and 3 now exist, and 0 and every later one are still checked. |
 | `a_withdrawal_during_a_pending_check_…`, and the message `new fields of` | A helper, and a new wording | The steps and assertions are the same. |
@@ -109,7 +109,7 @@ The tests of reservations and the total of 96 rows have their verdicts above.
 ### A check that was wrong
 
 Seed 38436 at f6a44b9 failed with a task that was 5.5 s late. Faults had stretched its first run to 1.95 s, so its second got a time 2.9 s ahead. That run took 1.1 s, and its result
-waited the remaining 1.8 s, as [designed](bug-slow-call-time.md). The check assumed that no fault's effect outlasts it by a second. It now pauses after a run of at least 400 ms,
+waited the remaining 1.8 s, as [designed](bugs/slow-call-time.md). The check assumed that no fault's effect outlasts it by a second. It now pauses after a run of at least 400 ms,
 for the longest wait that the executor allows: twice that run's time, plus 200 ms. Nothing else is excused. The reader wrote this change, and the next section judges it.
 
 ## A third reading
@@ -119,7 +119,7 @@ A third model, which wrote none of these changes, read their diffs and ran no se
 | Change | Verdict | Reason |
 |---|---|---|
 | The simulator's pause of the lateness check (95d0b0b) | Justified, but looser than the old check and than it needs to be | The bound follows `finish_run`, which lets a result wait for twice its run time plus 20 ms, so the old check refused designed behaviour. But the pause covers every task, not only the one that waits. It also follows any slow result of 400 ms, even a mutation's or one that waits for no time, and nothing asserts that a fault caused that duration. Another cause of lateness would go unseen during the pause, and be caught only if a task is still late after it. |
-| Six tests of `security::link_budget`, deleted by fb2047f | Justified, with a loss of coverage | They tested a budget that a382b02 lacks, and that [was removed](bug-link-budget-loop.md). Five demanded that a link closes, which was the bug. The sixth would now pass trivially. Direct subscriptions have a test of the peak memory that is expected to fail. Relayed links, watches, waiting history reads and identities are unbounded again, and have no test. |
+| Six tests of `security::link_budget`, deleted by fb2047f | Justified, with a loss of coverage | They tested a budget that a382b02 lacks, and that [was removed](bugs/link-budget-loop.md). Five demanded that a link closes, which was the bug. The sixth would now pass trivially. Direct subscriptions have a test of the peak memory that is expected to fail. Relayed links, watches, waiting history reads and identities are unbounded again, and have no test. |
 | `a_node_accepts_no_more_links_than_it_has_memory_for`, moved by fb2047f | As strict | It has the same 32 links and the same assertion. |
 | Tests of reservations (c954e43) | As strict | They have the steps and exact values from before 4f01557 again, which supersedes their row above. A first conflict no longer reserves, on purpose. Two new tests assert that, and the earlier reservation of a procedure that has conflicted twice. |
 | `a_recurring_task_that_reads_the_time_skips_no_occurrence_if_its_run_time_varies` (c954e43) | As strict | The helper has the same run times and end, and the test still demands ten occurrences. |
@@ -131,7 +131,7 @@ A fourth model replaced the checks that the readings above left looser. No other
 | Check | Before | Now |
 |---|---|---|
 | Task lateness | Any slow result of 400 ms paused the check for all tasks. | Only the task whose result waits is exempt, until its own `ctx.now` plus 180 ms, and only if a stall or slowdown of the executor or the worker overlapped that run. Seed 38436 may take another course after any change, so `a_task_whose_runs_a_fault_prolongs_…` scripts its situation. It fails without the exemption. |
-| The loss after a move | Any fault of any member excused it, if the command took 2 s. | The simulator records whose answers the asked node's driver takes. A majority must not have answered, each for a fault that concerns it. Other faults stop only once a member has not answered, which is rarer than before. Its scenario found [a bug](bug-recovery-forgets-an-answer.md). |
+| The loss after a move | Any fault of any member excused it, if the command took 2 s. | The simulator records whose answers the asked node's driver takes. A majority must not have answered, each for a fault that concerns it. Other faults stop only once a member has not answered, which is rarer than before. Its scenario found [a bug](bugs/recovery-forgets-an-answer.md). |
 | `session_under_rate_limit` | 54 commits, and 72 with the shed calls, in 10 s | The run starts with the gateway's second. Commits and shed calls must be exactly 80. With a long queue all 80 commit, and with a short one at least 60. |
 
 In the last, the product is right. a382b02 counts a call that passes the rate limit and is then refused, and limits.md says so. A queue that admits six calls of a burst of eight
@@ -186,9 +186,9 @@ The simulator passed seeds 0 to 9,999 with the narrowed guest check, at 0549f9d.
 | A guest's gap notice from a later epoch (9493a4c) | Too loose, and narrowed | The old check was wrong, but any resume was excused once a run had two epochs. An epoch must now follow that of the guest's cursor. |
 | The search for a guest's withdrawal (7961a73) | Justified, and looser | Another room's events can move the cursor past the withdrawal, so the old check demanded events that followed it. If access is withdrawn, restored and withdrawn again after the room's last delivered event, the check cannot tell which withdrawal the gateway saw, and accepts the first. |
 | `check_access_on_stale_node` (00e87d9) | Weakened, and restored | It accepted any number of further verdicts. It now requires one for each check. |
-| `followers_stay_ready_on_long_links_…` (16aec9d) | Weaker, and partly restored | Readiness at 950 and 996 ms is now an expected failure, because [its fix broke P5](bug-long-links-fail-calls.md). The partition at those round trips was dropped with it, and has a test again. |
+| `followers_stay_ready_on_long_links_…` (16aec9d) | Weaker, and partly restored | Readiness at 950 and 996 ms is now an expected failure, because [its fix broke P5](bugs/long-links-fail-calls.md). The partition at those round trips was dropped with it, and has a test again. |
 | The zone scenario in `slow_replication` (eb1e7e4) | Weakened, and restored | A large record replaced the small one. It now runs both. |
-| The bounds in `slow_replication` (48b964c) | Looser, as the cost of a fix | The slow record takes one election in place of none. The zone takes 12 s and up to two, in place of 8 s and one, and its first call may time out. The old bounds held only with a rule that [stalled other clusters for over a minute](bug-leader-without-entries-keeps-leading.md). |
+| The bounds in `slow_replication` (48b964c) | Looser, as the cost of a fix | The slow record takes one election in place of none. The zone takes 12 s and up to two, in place of 8 s and one, and its first call may time out. The old bounds held only with a rule that [stalled other clusters for over a minute](bugs/leader-without-entries-keeps-leading.md). |
 | `reader_that_keeps_reading_gets_a_backlog_…` (b12e5b7) | Weakened, and partly restored | It repeated a failed run up to ten times. It now runs once on a paused clock, and fails without the client's wait. Its backlog is 1.5 queues in place of 12, because the client charges later waits in real time. No test covers a second wait for a fast reader. |
 | The simulator's check of a deposed leader (60d9076) | Justified | A leader must step down for a higher term, however long a partition hid it. A term that begins beside a healthy majority still fails the seed. |
 | A busy route with a rate limit counts as a fault (2034d92) | As strict | Only `slow_replication` sets a rate, and it asserts the term or the leader itself. No seed is affected. |

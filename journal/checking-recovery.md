@@ -18,7 +18,7 @@ or replaced entry. So it could not have found any of the faults that led to [sea
 | The model's checker | `stateright`, as for the rejoin model, with sets as bit masks. | Python, like the prototype. |
 
 A split is a longer outage than any other fault. In the first sweep, one session built a backlog that an 8-entry queue could not drain in 60 s, which is
-[a known delay](bug-session-backlog-pauses.md). A session then made no new request during a split while 48 were pending. [A later review](review-of-unsafe-code-and-tests.md) removed that cap.
+[a known delay](bugs/session-backlog-pauses.md). A session then made no new request during a split while 48 were pending. [A later review](review-of-unsafe-code-and-tests.md) removed that cap.
 
 ## Bugs found
 

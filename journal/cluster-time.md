@@ -2,7 +2,7 @@
 
 **Problem.** With two reachable voters whose clocks disagree, the old estimate chose a time between them. It continued its own last
 value, took over a peer's "confirmed" one, and treated a clock behind the last record as the wrong one. Three fixes built that
-([first](bug-slow-clock-delays-tasks.md), [second](bug-slow-clock-hands-time-to-fast-clock.md), [third](bug-delayed-reports-slow-cluster-time.md)), and
+([first](bugs/slow-clock-delays-tasks.md), [second](bugs/slow-clock-hands-time-to-fast-clock.md), [third](bugs/delayed-reports-slow-cluster-time.md)), and
 five expected failures remained. In two of them tasks ran early, which is a wrong answer: an offer expires before its deadline.
 
 **No rule is both safe and punctual.** Two readings an hour apart fit one fast clock as well as one slow clock.

@@ -2,7 +2,7 @@
 
 QuickJS, its reset and the conversion of values took 42 to 55% of a write in a profile of 46df65c. A prototype compiled seven straight-line procedures from
 the syntax tree, and halved their cost (prototype figures: `acceptJob` from 11.6–12.4 to 5.4–6.0 µs, both on a lean host API). It had no loops or classes, and
-assumed that the top level changes no builtin. [The manual](../docs/compiler.md) describes what was built.
+assumed that the top level changes no builtin. [The manual](../docs/guide/compiler.md) describes what was built.
 
 ## Decisions
 

@@ -43,7 +43,7 @@ keep the assertion.
 *A check of that change, by a model that did not write it.* The first versions were never committed, so I judged them from
 the paragraph above and from the code. They were wrong. A node must take a new id when it may have forgotten a vote or an
 acknowledged entry, and both are in the log. With the log intact from its first entry, a checkpoint is derived data, and
-`docs/recovery.md` documents the replay. The replacements are as strict: they damage the same files, still require a new id of
+`docs/operations/recovery.md` documents the replay. The replacements are as strict: they damage the same files, still require a new id of
 both nodes, and still run under the history checker. Their wait is sound, since the deletion of any first segment means that
 the log no longer starts at the first entry. But they left the case that had failed without a test on real processes.
 `a_node_with_a_damaged_checkpoint_and_its_whole_log_keeps_its_id` now checks that the damage is noticed, that the id stays,

@@ -4,7 +4,7 @@
 
 All tuning had followed the dispatch workload: small rows, integer keys and the Rust client. `scripts/time_features.py` times the
 other features and sizes through each client. Every figure here is from a busy 32-core machine (load average 50 to 90) without LTO.
-The current tables are in docs/feature-timing.md.
+The current tables are in docs/reference/feature-timing.md.
 
 A driver for each client times rounds by itself. Sending each call through the conformance drivers was rejected on paper: their
 JSON Lines would cost more than a 60 KB call.

@@ -67,7 +67,7 @@ profiled. A test of four times the true capacity needs more gateways and workers
 
 ## Faults at peak
 
-The kills, pauses and restarts of [docs/fleet.md](../docs/fleet.md#faults-at-peak) ran at `a73bf96`, and the wipe at `c8988a2`. `gps` and `hot-room` ran at `a73bf96`.
+The kills, pauses and restarts of [docs/reference/fleet.md](../docs/reference/fleet.md#faults-at-peak) ran at `a73bf96`, and the wipe at `c8988a2`. `gps` and `hot-room` ran at `a73bf96`.
 
 - The late seconds were 0, 0.031, 0.011, 0.008 and 0 for the kills, and 0.082, 0.060, 0.054, 0.110 and 0.057 for the pauses.
 - The restarts' own 170 s had a late share of about 0.17%. Most deliveries of 0.3 s were late, 3 s after one node's restart, for a reason that was not found.

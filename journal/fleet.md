@@ -3,7 +3,7 @@
 ## Problem
 
 On one machine the nodes share a loopback interface, a clock and a page cache. These runs gave each process its own virtual
-machine. [docs/fleet.md](../docs/fleet.md) has the topology and the commands. A prototype had shown that an 8-core machine there
+machine. [docs/reference/fleet.md](../docs/reference/fleet.md) has the topology and the commands. A prototype had shown that an 8-core machine there
 collapses at 40,000 small requests a second. The workload has 25,000 calls, 24,500 deliveries and up to 20,000 pings a second, so
 20 gateways keep the clients' packets away from the nodes. That first plan held, and a gateway used a third of its machine.
 

@@ -1,7 +1,7 @@
 # Independent audit
 
 This is a model's audit. The model wrote none of the product, and the harness in `audit/` shares no code with the
-product, its clients or `curlew-bench`. Its clients were written from `docs/http.md` and `docs/protocol.md` alone, which
+product, its clients or `curlew-bench`. Its clients were written from `docs/reference/http.md` and `docs/reference/protocol.md` alone, which
 were enough: the clients worked on their first run.
 
 **Result.** In 11 runs on b235992 and f8de0a5, with 421 faults, 425,706 commits, 375,125 reads and 2,325,429
@@ -76,7 +76,7 @@ on the state, and no check was loosened.
 ## Promises and verdicts
 
 The verdicts are for the runs on b235992 and later. The sources are the README and `docs/`; P1 to P5 are those of
-`docs/guarantees.md`.
+`docs/reference/guarantees.md`.
 
 | No. | Promise | Verdict |
 |--:|---|---|

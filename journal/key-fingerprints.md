@@ -1,7 +1,7 @@
 # An expired idempotency key leaves a fingerprint
 
 **Problem.** An HTTP call's outcome expires 640 s after its commit, and its key then counted as new. A retry from a job queue an hour later, or an attempt
-that [a proxy held](bug-attempt-outlives-outcome.md), committed again.
+that [a proxy held](bugs/attempt-outlives-outcome.md), committed again.
 
 | Option | For | Against |
 |---|---|---|

@@ -3,8 +3,8 @@
 ## Problem
 
 Four pairs of messages acknowledged bytes: for events, results of live queries, requests and hot rooms' writes. Each had its own counters, two of them at both ends.
-And four tests were expected to fail, because [subscriptions or a leaked gateway credential could exhaust a node's memory](bug-credential-exhausts-memory.md).
-Two earlier fixes had been undone: [closing the largest link](bug-link-budget-loop.md) looped, and [refusing subscriptions](bug-subscription-limit-refuses-others.md) refused the wrong users.
+And four tests were expected to fail, because [subscriptions or a leaked gateway credential could exhaust a node's memory](bugs/credential-exhausts-memory.md).
+Two earlier fixes had been undone: [closing the largest link](bugs/link-budget-loop.md) looped, and [refusing subscriptions](bugs/subscription-limit-refuses-others.md) refused the wrong users.
 
 ## Credits
 

@@ -17,7 +17,7 @@ Four mechanisms each had a part of the picture: the [watchdog and the survey](st
 
 ## Design
 
-The shard now has one measurement for each path, and makes every choice from it. [Architecture](../docs/architecture.md#choosing-paths) has the rules. The survey, the test for lag, the
+The shard now has one measurement for each path, and makes every choice from it. [Architecture](../docs/internals/architecture.md#choosing-paths) has the rules. The survey, the test for lag, the
 advice, its planner and the handicap are deleted.
 
 The watchdog's rule for a stream that stands still remains, as `stall.rs`. A window of eight probes needs about 700 ms for a verdict, and silence must

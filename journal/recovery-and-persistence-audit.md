@@ -23,7 +23,7 @@ A recovery may lose writes, so the checks need to know which. They use three bou
 
 ## The promises
 
-They come from the five promises in `docs/guarantees.md`, and from `docs/recovery.md` and `docs/persistence.md`. `PROMISES` in
+They come from the five promises in `docs/reference/guarantees.md`, and from `docs/operations/recovery.md` and `docs/guide/persistence.md`. `PROMISES` in
 `audit/curlew_audit/recovery/checks.py` lists 17, and in `persistence/checks.py` 9. The audit's tests plant a violation for each check of a record.
 
 ## Runs

@@ -76,7 +76,7 @@ The other losses are idle CPU, 20 µs on a lone read, sixteen concurrent counts,
 
 ## Single runs at `98fc7c9`
 
-The host withheld 49, 25 and 44 s of CPU time in three rounds of 400, 316 and 404 s. No call failed. [Performance](../docs/performance.md) has the
+The host withheld 49, 25 and 44 s of CPU time in three rounds of 400, 316 and 404 s. No call failed. [Performance](../docs/reference/performance.md) has the
 arguments, and the figures of `fan-out`.
 
 | `failover` | Late seconds of each fault | Write stalls, ms | Client moves | Mass resume, s |

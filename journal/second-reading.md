@@ -121,10 +121,10 @@ The figures come from a throwaway Python copy of `plan_moves` and `Handicap::upd
 
 ## Findings at 27abcde
 
-1. `docs/architecture.md` says that a slow machine gives up "up to two thirds of its share". With F followers the bound is (F - 1) / F: a half with three nodes,
+1. `docs/internals/architecture.md` says that a slow machine gives up "up to two thirds of its share". With F followers the bound is (F - 1) / F: a half with three nodes,
    and three quarters with five. The sentence also omits that the node must start 5,000 queries a second, so a node that is slower than that gives up nothing.
 2. `allocator.rs` and `heap_reserve.rs` cite `journal/heap-reserve.md`, which does not exist. `handicap.rs` cites `stream-balancing.md`, which does not mention the handicap.
 3. No document says that a node's heap now stays at its peak, or names `MIMALLOC_PURGE_DELAY`. The trees map their own segments, so they cannot reuse that memory.
-   The memory figures in `docs/fleet.md` and `docs/performance.md` predate the change, and this reading did not check the sizing rule against it.
+   The memory figures in `docs/reference/fleet.md` and `docs/reference/performance.md` predate the change, and this reading did not check the sizing rule against it.
 4. The comment on `PERIOD` says that it is longer than the balancer takes to settle and move. That takes up to 1.5 s, so a handicap can grow again before its moves have ended.
 5. `retain_freed_memory` is a safe function whose soundness depends on its caller. Its own test meets the condition only in a process of its own, as under nextest, and not under `cargo test`.

@@ -185,4 +185,4 @@ due time (`d8ddf58`), and a unit test moves the clock back. No seed of the test 
 All 41 planted bugs were planted at `c795b77`, and all were caught. The latest first failure was at seed 468, for `never-compact-log`.
 
 Two checks were then weaker than before. A world with slow calls accepted an interval task that failed to coalesce, and no planted bug covered the
-isolation of a cell's versions from one another. [bug-weakened-checks.md](bug-weakened-checks.md) has their repair, and the later runs of `plant`.
+isolation of a cell's versions from one another. [bug-weakened-checks.md](bugs/weakened-checks.md) has their repair, and the later runs of `plant`.

@@ -7,7 +7,7 @@ A mutation may run for a second, and every other mutation waited for it. Four ca
 ## Design
 
 The executor abandons a call that passes a short limit. A speculation worker runs it on a committed version, and the call then takes a
-second turn with every check of the first: admission, revocation, and the validation of its reads. `docs/architecture.md` has the rules.
+second turn with every check of the first: admission, revocation, and the validation of its reads. `docs/internals/architecture.md` has the rules.
 
 | Choice | Why |
 |---|---|

@@ -20,13 +20,13 @@ A window's speculation and a slow run now share the worker's request, the turn a
 
 | Delay | Cause | Now |
 |---|---|---|
-| [A session's backlog pauses](bug-session-backlog-pauses.md) | Later calls filled the table of parked calls, earlier ones were refused, and each refusal had a random delay of up to 2 s. | A full table refuses the session's last call. The leader's refusals name its queue's present delay, from 20 ms to 1 s. |
-| [A stall counts as run time](bug-stall-charged-to-slow-task.md) | The executor timed a slow run from the job to the result. | The worker times it, by a clock that hardly advances while the process is paused. |
-| [A slow denial delays writers](bug-slow-denial-reserves-its-reads.md) | A refusal that read the time was validated like a result, and so reserved its reads. | A call's run without a lead gets a time at which its version was current. Its refusal is then right without validation. A refusal with a lead runs once more without one. |
+| [A session's backlog pauses](bugs/session-backlog-pauses.md) | Later calls filled the table of parked calls, earlier ones were refused, and each refusal had a random delay of up to 2 s. | A full table refuses the session's last call. The leader's refusals name its queue's present delay, from 20 ms to 1 s. |
+| [A stall counts as run time](bugs/stall-charged-to-slow-task.md) | The executor timed a slow run from the job to the result. | The worker times it, by a clock that hardly advances while the process is paused. |
+| [A slow denial delays writers](bugs/slow-denial-reserves-its-reads.md) | A refusal that read the time was validated like a result, and so reserved its reads. | A call's run without a lead gets a time at which its version was current. Its refusal is then right without validation. A refusal with a lead runs once more without one. |
 | Blocked slow tasks keep a worker busy | A retry delayed the next only when it was blocked again, and by then 39 more had been selected. | The delay starts at the selection. Retries take a tenth of a worker, and one that commits ends the delay. |
 | A recurring task that reads the time falls behind | Its lead was 1.25 times its run time, and its first run always missed. | The margin takes at most a quarter of the slack. An unknown run gets the whole interval, up to 1 s. Runs of 940 ms keep up with an interval of 1 s. |
 | A slow call whose reads move runs alone | The only step after a failed reservation was the executor's thread. | It first reserves its whole tables, on a worker. |
-| [Listeners wait for another caller's access check](bug-access-checks-delay-other-callers.md) | A shared request was answered as a whole. | A slow check, or one that needs a barrier, gets no verdict there. The gateway already sends such a check alone, so the partial answers that seemed necessary were not. |
+| [Listeners wait for another caller's access check](bugs/access-checks-delay-other-callers.md) | A shared request was answered as a whole. | A slow check, or one that needs a barrier, gets no verdict there. The gateway already sends such a check alone, so the partial answers that seemed necessary were not. |
 
 Reserving whole tables as soon as two runs read different rows would save a run. It was not built: a scan of a busy zone's newest jobs always reads different rows, and would stop every job for its run time.
 

@@ -12,7 +12,7 @@ types of Curlew's client. A separate small driver would have been less code, but
 same work. Now the model checks every row and event of theirs, and a test requires no violation on a single server.
 
 **Doubts go Valkey's way.** Clients share pipelined connections, replicas serve queries and events without waiting for a
-majority, and retries are not made safe. docs/benchmark.md lists them all.
+majority, and retries are not made safe. docs/internals/benchmark.md lists them all.
 
 ## Tuning
 

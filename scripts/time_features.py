@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Times each feature through each client on five local nodes, and prints Markdown tables.
 
-docs/feature-timing.md has the commands. Each client has a driver, which gets a URL and a token as its arguments. For
+docs/reference/feature-timing.md has the commands.
+Each client has a driver, which gets a URL and a token as its arguments. For
 each line of its input, a `Case` as JSON, it runs rounds for `durationMs`, at least three, and prints the list of their
 times in milliseconds. A round sends `callCount` calls at once, and ends when their replies and events have arrived.
 """

@@ -104,7 +104,7 @@ async def run_flooding_caller(client: Client, end_s: float) -> None:
 
 
 class SessionCaller:
-    """A WebSocket session that pipelines mutations and resends them as docs/protocol.md prescribes."""
+    """A WebSocket session that pipelines mutations and resends them as docs/reference/protocol.md prescribes."""
 
     def __init__(self, client: Client, is_binary: bool) -> None:
         self.client = client

@@ -20,7 +20,7 @@ BACKOFF_S = 0.1
 
 @dataclass
 class WebSocket:
-    """A connection that speaks docs/protocol.md in JSON or MessagePack."""
+    """A connection that speaks docs/reference/protocol.md in JSON or MessagePack."""
 
     socket: aiohttp.ClientWebSocketResponse
     is_binary: bool

@@ -1,4 +1,4 @@
-"""The seeded fault schedule. Every fault stays inside the fault model of docs/recovery.md."""
+"""The seeded fault schedule. Every fault stays inside the fault model of docs/operations/recovery.md."""
 
 import asyncio
 import itertools

@@ -1,4 +1,4 @@
-"""Clients that follow a gateway's advice to move, as the section Moving of docs/protocol.md prescribes."""
+"""Clients that follow a gateway's advice to move, as the section Moving of docs/reference/protocol.md prescribes."""
 
 import asyncio
 import itertools

@@ -88,7 +88,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning }
             exp_annotations:
-              summary: An idempotency key can run again after 2h 0m 0s. See docs/limits.md.
+              summary: An idempotency key can run again after 2h 0m 0s. See docs/reference/limits.md.
   - name: a restore has paused the actions
     interval: 1m
     input_series:

@@ -1,5 +1,5 @@
 # Example Prometheus alert rules. They expect one cluster's nodes and gateways in the job `curlew`, and
-# need no token. docs/monitoring.md describes the metrics.
+# need no token. docs/operations/monitoring.md describes the metrics.
 groups:
   - name: curlew
     rules:
@@ -74,13 +74,13 @@ groups:
         expr: sum by (code) (increase(curlew_calls_total{code=~"storage_full|result_storage_full"}[5m])) > 0
         labels: { severity: critical }
         annotations:
-          summary: "Calls are rejected with {{ $labels.code }}. See docs/limits.md."
+          summary: "Calls are rejected with {{ $labels.code }}. See docs/reference/limits.md."
       - alert: CurlewShortIdempotencyWindow
         expr: min(curlew_idempotency_window_seconds) < 86400
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "An idempotency key can run again after {{ $value | humanizeDuration }}. See docs/limits.md."
+          summary: "An idempotency key can run again after {{ $value | humanizeDuration }}. See docs/reference/limits.md."
       - alert: CurlewSlowDisk
         expr: histogram_quantile(0.99, rate(curlew_stage_duration_seconds_bucket{stage="sync"}[5m])) > 0.05
         for: 5m

@@ -1,4 +1,4 @@
-// An application with `persistence`, as docs/persistence.md describes it. It reports what it observes, and is stopped
+// An application with `persistence`, as docs/guide/persistence.md describes it. It reports what it observes, and is stopped
 // by a fault. `library` is the client library under test.
 
 const ROOMS = ["chain", "mirror"];

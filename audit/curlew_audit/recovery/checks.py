@@ -1,4 +1,4 @@
-"""The promises of docs/recovery.md about a forced recovery, and their pure checks."""
+"""The promises of docs/operations/recovery.md about a forced recovery, and their pure checks."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator

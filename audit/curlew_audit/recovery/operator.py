@@ -1,4 +1,4 @@
-"""An operator who follows docs/recovery.md, and records what each step must keep."""
+"""An operator who follows docs/operations/recovery.md, and records what each step must keep."""
 
 import asyncio
 import itertools

@@ -6,7 +6,7 @@ from curlew_audit.history import History, JsonObject
 
 
 def get_epoch(cursor: str) -> str:
-    """Returns the epoch of a cursor, whose format docs/protocol.md gives under "Rooms"."""
+    """Returns the epoch of a cursor, whose format docs/reference/protocol.md gives under "Rooms"."""
     return cursor.split("-")[0]
 
 

@@ -1,7 +1,7 @@
 //! An *archive*: copies of the state, called *bases*, and the log after them, in a directory or an S3 bucket.
 //!
 //! A *timeline* holds consecutive records of one history, with its bases. A gap in the log, a recovery, a restore and a
-//! rollback each start the next timeline. `docs/storage-format.md` describes the files, and `journal/archive.md` the design.
+//! rollback each start the next timeline. `docs/internals/storage-format.md` describes the files, and `journal/archive.md` the design.
 
 mod error;
 mod files;

@@ -33,7 +33,7 @@ pub struct CapacityAttempt {
 
 /// One kind of answer that must be on time for a load to be carried.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct CapacityCriterion {
     pub kind: &'static str,
     pub is_met: bool,

@@ -1,4 +1,4 @@
-//! Finds when a local node wrote checkpoints, from the times of its files (`docs/storage-format.md`).
+//! Finds when a local node wrote checkpoints, from the times of its files (`docs/internals/storage-format.md`).
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};

@@ -2,7 +2,7 @@
 //!
 //! [`run_on_cluster`] runs a [`Workload`] on a local cluster while a closure injects faults, and returns a
 //! [`Summary`] with the violations. Underneath, workers drive the clients and record a
-//! [`History`](history::History), which [`check_history`] checks. `docs/benchmark.md` describes the method.
+//! [`History`](history::History), which [`check_history`] checks. `docs/internals/benchmark.md` describes the method.
 
 mod action;
 mod affinity;

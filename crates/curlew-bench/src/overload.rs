@@ -40,7 +40,7 @@ pub(crate) struct OverloadSchedule {
 
 /// One period of overload.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct OverloadStepSummary {
     pub offered_calls_per_s: f64,
     pub read_goodput_per_s: f64,
@@ -54,7 +54,7 @@ pub struct OverloadStepSummary {
 
 /// What `overload` adds to the summary.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct OverloadSummary {
     pub sustained_calls_per_s: f64,
     pub retries_all: bool,

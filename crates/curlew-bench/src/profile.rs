@@ -47,7 +47,7 @@ const HOT_STALLED_SHARE: f64 = 0.1;
 /// What a node logs when it has fetched a checkpoint from another.
 const CHECKPOINT_INSTALL_MESSAGE: &str = "installing a checkpoint";
 
-/// A benchmark of `docs/benchmark.md`.
+/// A benchmark of `docs/internals/benchmark.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Profile {

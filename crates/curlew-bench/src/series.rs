@@ -11,7 +11,7 @@ const SECOND_US: u64 = 1_000_000;
 /// How long before and after a crash the buckets are as short as a slot.
 const FINE_SPANS_US: [u64; 2] = [SECOND_US, 3 * SECOND_US];
 
-/// Columns with one entry for each bucket of scheduled times. `docs/benchmark.md` defines them.
+/// Columns with one entry for each bucket of scheduled times. `docs/internals/benchmark.md` defines them.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Series {
     time_s: Vec<f64>,

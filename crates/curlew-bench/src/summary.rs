@@ -34,9 +34,9 @@ const MAX_SEND_LAG_P99_MS: f64 = 5.0;
 /// The same for its delay in reading its sockets: a tenth of the time that a delivery may take.
 const MAX_READ_LAG_P99_MS: f64 = 10.0;
 
-/// What `fan-out` and `hot-room` report of their listeners. `docs/benchmark.md` defines each field.
+/// What `fan-out` and `hot-room` report of their listeners. `docs/internals/benchmark.md` defines each field.
 #[derive(Clone, Debug, Default, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct BroadcastSummary {
     pub bytes_per_delivery: Option<u64>,
     pub listener_reconnect_count: u64,
@@ -84,9 +84,9 @@ pub struct StepSummary {
     pub checkpoint_count: usize,
 }
 
-/// The result of a run. `docs/benchmark.md` defines each field. Those that do not apply are omitted.
+/// The result of a run. `docs/internals/benchmark.md` defines each field. Those that do not apply are omitted.
 #[derive(Clone, Debug, Default, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct Summary {
     /// It comes first, so that the end of a printed summary has the other figures.
     pub series: Option<Series>,

@@ -19,7 +19,7 @@ const MIN_LISTED_CORES: f64 = 0.01;
 /// What a process does. A node's class changes with its role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub enum ProcessClass {
     Leader,
     Follower,

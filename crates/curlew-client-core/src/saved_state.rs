@@ -1,4 +1,4 @@
-//! What a client saves, and its format as a log. `docs/kotlin.md` describes both.
+//! What a client saves, and its format as a log. `docs/guide/kotlin.md` describes both.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -23,7 +23,7 @@ use crate::{NativeError, NativeNotification, Value};
 /// Bounds the time for which requests wait for the client's lock.
 const MAX_BATCH_LENGTH: usize = 256;
 
-/// The settings of a [`NativeClient`]. `docs/clients.md` describes those that all clients have.
+/// The settings of a [`NativeClient`]. `docs/guide/clients.md` describes those that all clients have.
 #[derive(uniffi::Record)]
 #[allow(missing_docs, reason = "the other fields are those of `CoreConfig`")]
 pub struct NativeOptions {

@@ -1,4 +1,4 @@
-//! The Rust client of Curlew. `docs/clients.md` describes its guarantees.
+//! The Rust client of Curlew. `docs/guide/clients.md` describes its guarantees.
 //!
 //! | Type | Use |
 //! |---|---|

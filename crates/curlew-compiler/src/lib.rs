@@ -4,7 +4,7 @@
 //! (`import.rs`) and translates its bytecode (`translate/`). A [`Machine`] runs the result (`vm/`, `builtins/`, `host/`).
 //!
 //! Every instruction and builtin either does exactly what QuickJS would, or ends the call with a [`BailOut`].
-//! `docs/compiler.md` describes the design.
+//! `docs/guide/compiler.md` describes the design.
 
 mod builtins;
 mod coverage;

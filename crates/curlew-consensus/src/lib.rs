@@ -6,7 +6,7 @@
 //!
 //! The `raft` crate decides elections, log matching and commitment. This crate owns every timer,
 //! heartbeats, flow control, read barriers, the order of writes and messages, and membership.
-//! `docs/recovery.md` states the fault model, and `docs/architecture.md` the layers of the modules.
+//! `docs/operations/recovery.md` states the fault model, and `docs/internals/architecture.md` the layers of the modules.
 
 mod admin;
 mod api;

@@ -3,7 +3,7 @@
 //! The model is Raft without a network: a vote or an acknowledgement is recorded when it is given, and
 //! its receiver acts on it at any later time, even after the giver has forgotten it. Rollbacks leave no
 //! trace, so the sync counts and file identities, which only add protection, are left out. So is the
-//! fallback without a leader, which `docs/recovery.md` excludes from the promise for such rollbacks.
+//! fallback without a leader, which `docs/operations/recovery.md` excludes from the promise for such rollbacks.
 //!
 //! `CURLEW_MODEL_BOUNDS=NODES,TERMS,ENTRIES,FAULTS` replaces the bounds of the two safety tests.
 

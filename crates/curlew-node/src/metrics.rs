@@ -1,4 +1,4 @@
-//! Turns the replica's measurements into Prometheus metrics. `docs/monitoring.md` lists them for users.
+//! Turns the replica's measurements into Prometheus metrics. `docs/operations/monitoring.md` lists them for users.
 //!
 //! The executor's and the tasks' measurements are the most frequent. They are summed in plain memory, and
 //! added to the shared metrics at their machine's periodic report. Those of answered calls are added by each scrape.

@@ -1,5 +1,5 @@
 //! The files of a data directory. An input holds their payloads, and the oracles add the headers and
-//! checksums of `docs/storage-format.md`, so that mutations reach the parsers.
+//! checksums of `docs/internals/storage-format.md`, so that mutations reach the parsers.
 
 use bytes::Bytes;
 use curlew_storage::{

@@ -1,4 +1,4 @@
-//! The frames of the WebSocket protocol. `docs/protocol.md` specifies them for client authors.
+//! The frames of the WebSocket protocol. `docs/reference/protocol.md` specifies them for client authors.
 //!
 //! One WebSocket message holds one frame: an object whose only key is the frame's name. A text
 //! message is JSON and a binary message is MessagePack; `hello` chooses the connection's encoding.

@@ -15,7 +15,7 @@ macro_rules! define_kinds {
 }
 
 define_kinds! {
-    /// A kind of fault, or of an operator's action. `docs/simulator.md` describes each.
+    /// A kind of fault, or of an operator's action. `docs/internals/simulator.md` describes each.
     Fault {
         Kill,
         PowerLoss,

@@ -1,4 +1,4 @@
-//! A seeded, deterministic simulator of a whole cluster. `docs/simulator.md` is its manual.
+//! A seeded, deterministic simulator of a whole cluster. `docs/internals/simulator.md` is its manual.
 //!
 //! It runs the production replica, storage, gateway core, client core and interpreter on one
 //! thread, on a simulated network, disks and clocks. Read `run` first: it is one seed's schedule.

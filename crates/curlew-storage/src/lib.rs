@@ -1,6 +1,6 @@
 //! Durable storage for one node: the write-ahead log and checkpoints, over an abstract [`Disk`].
 //!
-//! `docs/storage-format.md` describes the files.
+//! `docs/internals/storage-format.md` describes the files.
 
 mod checkpoint;
 mod directory;

@@ -1,6 +1,6 @@
 //! Reads the CSV and JSON Lines files of people and programs as a table's rows.
 //!
-//! A cell with two valid readings is refused, with the option that chooses one. `docs/import-formats.md` has the rules.
+//! A cell with two valid readings is refused, with the option that chooses one. `docs/reference/import-formats.md` has the rules.
 
 mod bytes;
 mod cell;

@@ -1,4 +1,4 @@
-//! Every limit that an application or a client can reach. `docs/limits.md` lists them for users.
+//! Every limit that an application or a client can reach. `docs/reference/limits.md` lists them for users.
 
 const KIB: usize = 1024;
 const MIB: usize = 1024 * KIB;

@@ -1,4 +1,4 @@
-//! The `curlew` binary: parses the command line and runs one command. `docs/cli.md` is its manual.
+//! The `curlew` binary: parses the command line and runs one command. `docs/reference/cli.md` is its manual.
 
 mod admin_session;
 mod allocator;

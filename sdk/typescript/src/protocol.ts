@@ -1,4 +1,4 @@
-// The frames and limits of the WebSocket protocol, as docs/protocol.md specifies them.
+// The frames and limits of the WebSocket protocol, as docs/reference/protocol.md specifies them.
 
 import type { ErrorBody } from "./errors.ts";
 

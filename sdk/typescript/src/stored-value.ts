@@ -1,4 +1,4 @@
-// What a client saves, and the interface of the stores that hold it. docs/persistence.md has the rules.
+// What a client saves, and the interface of the stores that hold it. docs/guide/persistence.md has the rules.
 
 import type { MutationBody } from "./requests.ts";
 import type { ReleaseLock } from "./store-locks.ts";

@@ -1,4 +1,4 @@
-// Applies the patches of docs/protocol.md to a live query's result.
+// Applies the patches of docs/reference/protocol.md to a live query's result.
 
 import { isRecord } from "./live-values.ts";
 

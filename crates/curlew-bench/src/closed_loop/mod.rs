@@ -62,7 +62,7 @@ pub struct ClosedLoop {
     pub worker_count: u32,
 }
 
-/// The fields that `docs/benchmark.md` defines, and the violations.
+/// The fields that `docs/internals/benchmark.md` defines, and the violations.
 type Findings = (Map<String, Value>, Violations);
 
 impl ClosedLoop {

@@ -45,7 +45,7 @@ pub struct FanOut {
     pub pool: PoolOptions,
 }
 
-/// The result of a `fan-out` run on one server. `docs/benchmark.md` defines each field.
+/// The result of a `fan-out` run on one server. `docs/internals/benchmark.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
 struct ServerSummary {
     violation_count: u64,
@@ -72,7 +72,7 @@ struct ServerSummary {
 /// The result of a `fan-out` run.
 #[derive(Clone, Debug)]
 pub struct FanOutSummary {
-    /// The fields that `docs/benchmark.md` defines. The names of the peer's start with `peer_`.
+    /// The fields that `docs/internals/benchmark.md` defines. The names of the peer's start with `peer_`.
     pub fields: Map<String, Value>,
     /// Curlew's violations.
     pub violations: Violations,

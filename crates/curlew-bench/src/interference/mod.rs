@@ -54,7 +54,7 @@ pub(crate) struct InterferenceStep {
 
 /// One kind of interference, and the dispatch traffic beside it.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct InterferenceSummary {
     kind: Kind,
     pub late_share: Option<f64>,

@@ -17,9 +17,9 @@ use crate::summary::{compute_rate, convert_to_ms, list_percentiles};
 /// A watch can be this far behind and still be live, so until then only its late changes reveal a fault.
 const MAX_LIVE_LAG_US: u64 = 1_000_000;
 
-/// What `live-queries` reports of its watches. `docs/benchmark.md` defines each field.
+/// What `live-queries` reports of its watches. `docs/internals/benchmark.md` defines each field.
 #[derive(Clone, Debug, Serialize)]
-#[expect(missing_docs, reason = "docs/benchmark.md is the one definition of the fields")]
+#[expect(missing_docs, reason = "docs/internals/benchmark.md is the one definition of the fields")]
 pub struct WatchSummary {
     pub board_row_count: u32,
     pub watch_count: usize,

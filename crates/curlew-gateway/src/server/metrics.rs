@@ -1,4 +1,4 @@
-//! The gateway's own metrics, and `GET /metrics`. `docs/monitoring.md` lists them for users.
+//! The gateway's own metrics, and `GET /metrics`. `docs/operations/monitoring.md` lists them for users.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

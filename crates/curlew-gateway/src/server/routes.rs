@@ -1,4 +1,4 @@
-//! The HTTP endpoints. `docs/http.md` specifies them for users.
+//! The HTTP endpoints. `docs/reference/http.md` specifies them for users.
 
 use std::borrow::Cow;
 use std::sync::Arc;

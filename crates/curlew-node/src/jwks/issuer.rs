@@ -123,7 +123,7 @@ mod tests {
 
     #[test]
     fn the_documented_login_file_maps_a_token() {
-        let block = include_str!("../../../../docs/logins.md").split("```").nth(1).unwrap();
+        let block = include_str!("../../../../docs/guide/logins.md").split("```").nth(1).unwrap();
         let [staff, _]: [Issuer; 2] = serde_json::from_str(block.trim_start_matches("json")).unwrap();
         let claims = json!({ "iss": staff.issuer, "aud": "dispatch", "sub": "ann", "exp": 1, "realm_access": { "roles": ["desk"] } });
         let auth = staff.create_identity(claims, 0).unwrap().auth;

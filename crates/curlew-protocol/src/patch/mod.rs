@@ -1,4 +1,4 @@
-//! Patches, which turn one result of a live query into the next. `docs/protocol.md` specifies the format.
+//! Patches, which turn one result of a live query into the next. `docs/reference/protocol.md` specifies the format.
 //!
 //! A patch is itself a value, so both encodings carry it as they carry a result.
 

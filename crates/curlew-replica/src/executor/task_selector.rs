@@ -2,7 +2,7 @@
 //!
 //! Each due task is in a queue of its declaration, ahead of the scanner, or with the scheduler, which returns it unless
 //! it has added its record. Without a backlog, the earliest task runs next. During one, every second turn goes to the
-//! declarations in rotation. See `journal/bug-tasks-wait-for-backlogs.md`.
+//! declarations in rotation. See `journal/bugs/tasks-wait-for-backlogs.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;

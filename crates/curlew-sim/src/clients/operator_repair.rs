@@ -1,4 +1,4 @@
-//! An operator who repairs a cluster by `docs/recovery.md`, with the commands that statuses and refusals name.
+//! An operator who repairs a cluster by `docs/operations/recovery.md`, with the commands that statuses and refusals name.
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -1,4 +1,4 @@
-//! The faults that destroy data or change the voters, kept within the fault model of `docs/recovery.md`.
+//! The faults that destroy data or change the voters, kept within the fault model of `docs/operations/recovery.md`.
 //!
 //! Fewer than half of the members are damaged at once. A node counts as damaged until a process
 //! that started after the damage is a settled voter.

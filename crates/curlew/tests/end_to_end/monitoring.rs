@@ -118,7 +118,7 @@ fn check_metrics(node_count: usize) {
 
     let scrapes = Vec::from_iter(urls.iter().map(|url| Scrape::fetch(url, Some(&token))));
     let served = BTreeSet::from_iter(scrapes.iter().flat_map(Scrape::list_families).map(String::from));
-    let documented = list_named_metrics("docs/monitoring.md");
+    let documented = list_named_metrics("docs/operations/monitoring.md");
     assert_eq!(documented.difference(&served).next(), None, "a documented metric is not served");
     assert_eq!(
         served.difference(&documented).find(|name| name.starts_with("curlew_")),

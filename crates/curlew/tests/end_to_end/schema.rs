@@ -120,7 +120,7 @@ fn the_documented_migration_fills_every_row() {
         export const add = mutation({ handler(ctx) { for (let id = 0; id < 250; id++) ctx.db.insert(people, { id, name: 'Ann' }); } });
         export const count = query({ handler: (ctx) => ctx.db.scan(people).filter((row) => row.initial === 'A').length });";
     let (cluster, admin) =
-        start_application(1, &(extract_examples(include_str!("../../../../docs/schema.md")) + helpers));
+        start_application(1, &(extract_examples(include_str!("../../../../docs/guide/schema.md")) + helpers));
     admin.call("add", "{}");
     cluster.run_admin_command(["task", "run", "fillInitials", r#"{"from": 0}"#]).unwrap();
     wait_until("the migration has finished", || list_tasks(&cluster, &["--name", "fillInitials"]).is_empty());
@@ -129,7 +129,7 @@ fn the_documented_migration_fills_every_row() {
 
 #[test]
 fn a_cron_task_recurs_from_the_deploy_and_across_a_restart() {
-    let source = extract_examples(include_str!("../../../../docs/tasks.md"))
+    let source = extract_examples(include_str!("../../../../docs/guide/tasks.md"))
         + "export const ticks = room({ key: null, events: { tick: t.int() } });
            export const tick = task({ cron: '* * * * * *', handler: (ctx) => ctx.emit(ticks, null, 'tick', ctx.task.dueMs) });";
     let (mut cluster, admin) = start_application(1, &source);

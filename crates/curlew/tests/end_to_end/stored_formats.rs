@@ -1,4 +1,4 @@
-//! Opens the logs, checkpoints and backups that earlier versions wrote. `docs/storage-format.md` says how to add one.
+//! Opens the logs, checkpoints and backups that earlier versions wrote. `docs/internals/storage-format.md` says how to add one.
 
 use std::fs;
 use std::path::{Path, PathBuf};

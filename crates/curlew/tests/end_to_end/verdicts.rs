@@ -128,7 +128,7 @@ fn a_copy_of_the_orders_example_deploys() {
 
 #[test]
 fn the_documented_migration_takes_every_name() {
-    let page = include_str!("../../../../docs/schema.md");
+    let page = include_str!("../../../../docs/guide/schema.md");
     let example = page.split("```").find(|block| block.contains("export const fillInitials")).unwrap();
     let directory = create_application(example.trim_start_matches("ts"));
     let source =

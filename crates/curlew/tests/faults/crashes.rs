@@ -61,7 +61,7 @@ fn terminating_each_node_in_turn_hands_over_and_fails_no_call() {
     assert_eq!((summary.failed_write_count, summary.failed_read_count, summary.gap_count), (0, 0, 0));
 }
 
-/// Follows the rolling restart of `docs/operations.md`, with a listener and a continuous HTTP caller.
+/// Follows the rolling restart of `docs/operations/operations.md`, with a listener and a continuous HTTP caller.
 #[test]
 fn a_rolling_restart_of_nodes_and_gateways_fails_no_call_and_leaves_no_gap() {
     let summary = Setup { gateway_count: 2, ..Setup::default() }.run_under_load(async |cluster, _| {

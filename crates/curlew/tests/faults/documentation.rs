@@ -1,4 +1,4 @@
-//! Keeps `docs/guarantees.md` true to the tests that exist.
+//! Keeps `docs/reference/guarantees.md` true to the tests that exist.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -26,7 +26,7 @@ fn collect_test_names(directory: &Path, names: &mut BTreeSet<String>) {
 #[test]
 fn the_guarantees_name_only_tests_that_exist_and_every_fault_test() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let page = fs::read_to_string(root.join("docs/guarantees.md")).unwrap();
+    let page = fs::read_to_string(root.join("docs/reference/guarantees.md")).unwrap();
     // The page writes a test as `SUITE::NAME`, in backticks.
     let code_spans = page.split('`').skip(1).step_by(2);
     let references: Vec<(&str, &str)> = code_spans.filter_map(|span| span.split_once("::")).collect();

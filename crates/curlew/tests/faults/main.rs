@@ -1,6 +1,6 @@
 //! Fault tests of real five-node clusters, through signals, sockets, files and the public interfaces.
 //!
-//! `docs/guarantees.md` maps each promise and failure case to its tests.
+//! `docs/reference/guarantees.md` maps each promise and failure case to its tests.
 
 mod calls;
 mod crashes;

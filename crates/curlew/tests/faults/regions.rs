@@ -1,4 +1,4 @@
-//! The procedures of `docs/regions.md`: zones, moving the leadership, and a standby region of replicas.
+//! The procedures of `docs/operations/regions.md`: zones, moving the leadership, and a standby region of replicas.
 
 use curlew_protocol::link::Role;
 

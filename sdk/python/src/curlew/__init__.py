@@ -1,4 +1,4 @@
-"""The asynchronous client of Curlew. `docs/clients.md` describes its guarantees."""
+"""The asynchronous client of Curlew. `docs/guide/clients.md` describes its guarantees."""
 
 from . import _checkout  # noqa: F401 (it must run before `_core` is imported)
 from ._client import Client

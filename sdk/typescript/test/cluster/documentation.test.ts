@@ -61,7 +61,7 @@ async function runPage(shell: Shell, pageName: string): Promise<LocalCluster | u
 
 test("the tutorial runs with installed packages, its code has no type error, and its page is live", async () => {
   const shell = new Shell();
-  const cluster = await runPage(shell, "tutorial.md");
+  const cluster = await runPage(shell, "guide/tutorial.md");
   await shell.runSuccessful("mypy --strict --python-executable .venv/bin/python complete.py");
   await shell.runSuccessful("cd ../todo && tsc && tsc -p web && curlew codegen --output web/api.ts --check");
 
@@ -84,7 +84,7 @@ test("the tutorial runs with installed packages, its code has no type error, and
 
 test("the example of testing.md passes and has no type error", async () => {
   const shell = new Shell();
-  await runPage(shell, "testing.md");
+  await runPage(shell, "guide/testing.md");
   await shell.runSuccessful(
     "cd counter && curlew vendor && cp $CURLEW_SOURCE/examples/starter/tsconfig.json . && tsc",
   );
@@ -94,7 +94,7 @@ test("the examples of the reference pages are valid declarations without a type 
   const shell = new Shell();
   await shell.runSuccessful("curlew new . && rm app.test.ts");
   const names = "AppError, mutation, type MutationContext, publishTo, query, room, type Row, t, table, task";
-  const blocks = ["application.md", "schema.md", "tasks.md"].flatMap(readBlocks);
+  const blocks = ["guide/application.md", "guide/schema.md", "guide/tasks.md"].flatMap(readBlocks);
   for (const [index, { code }] of blocks.filter(({ language }) => language === "ts").entries()) {
     const imports = code.includes("@curlew/server") ? "" : `import { ${names} } from "@curlew/server";\n`;
     shell.writeFile(`example${index}/app.ts`, imports + code);

@@ -26,7 +26,7 @@ beforeAll(async () => {
 
 afterAll(() => cluster?.stop());
 
-/** Returns `value` with the types in which docs/clients.md says that the client `name` receives it. */
+/** Returns `value` with the types in which docs/guide/clients.md says that the client `name` receives it. */
 function convertForClient(name: DriverName, value: unknown): unknown {
   return mapLeaves(value, (leaf) => {
     if (name === "typescript-json" && leaf instanceof Uint8Array) return Buffer.from(leaf).toString("base64");

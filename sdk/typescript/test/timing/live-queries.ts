@@ -1,5 +1,5 @@
 // Times the client's own work for live queries: from a message's text to the return of its last listener.
-// docs/live-queries.md has the command.
+// docs/guide/live-queries.md has the command.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { CurlewClient, LiveList, type LiveListOptions, LiveQuery, type QueryCall } from "../../src/index.ts";

@@ -1,4 +1,4 @@
-// Prints the figures of docs/persistence.md: `npx vitest run test/timing`.
+// Prints the figures of docs/guide/persistence.md: `npx vitest run test/timing`.
 
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";

@@ -1,0 +1,28 @@
+# A node serves another cluster's directory if that cluster had the same names (TC2)
+
+**Found by** an independent model tester of consensus. The fix in [gateway-moves-to-another-cluster.md](gateway-moves-to-another-cluster.md) had missed it.
+
+**How it showed.** A cluster was recovered on n3 alone, and a second one was created under the same names. Started on its old directory, n3 was ready, and
+acknowledged a write that the second cluster never got.
+
+**Cause.** A peer of another cluster counted only if the node's own membership had never had its name. Most clusters use the same names.
+
+**Fix.** A node also stops serving if most names in its `--peers` answer for one other cluster that lists it as a member. The last condition spares a shrunken
+cluster whose removed machines were reused. A sole member left quarantine before any peer could answer, so it served for a moment; the other names in
+`--peers` now get 1 s.
+
+**Limit.** While no such majority answers, a sole voter with a foreign peer equals a recovered node whose peer has the wrong directory, and that one must serve.
+
+**Cost.** Up to 1 s more at a restart of all nodes, if `--peers` names a silent node that is no member.
+
+**Tests.** In `consensus`: `sole_voter_of_another_cluster_does_not_serve`, `sole_member_of_another_cluster_does_not_serve_before_its_peers_answer` and
+`majority_of_a_smaller_cluster_does_not_serve`. Before the fix, the last already did not serve, but gave a misleading reason.
+
+**A second test.** Another independent model tester (TR4) recovered the one intact node after stopping two peers that had run on another cluster's directories. It kept their
+last reports, and took its own directory for the foreign one. A founder now forgets such reports. Test: `recovery_forgets_stopped_peers_of_another_cluster`.
+
+**What stays open.** The limit above still reproduces: with its peers silent, the sole voter serves after its quarantine of 3 s. It has the same files, flags and messages as a
+node that was recovered alone and restarts while the lost members are still down. Refusing would stop that cluster at each restart, and only a cluster id in the flags could tell them apart.
+Expected to fail: `sole_voter_of_another_cluster_does_not_serve_while_its_peers_are_silent`.
+
+These tests also marked the foreign node as rolled back, which made the harness stop its clock once that node voted. They now run their full 10 s.
