@@ -1,4 +1,4 @@
-"""The promises of docs/guide/persistence.md, and their pure checks. An operation's id is `KEY/START_MS.RANDOM/NUMBER`."""
+"""The promises of docs/guide/persistence.md, and their checks. An operation's id is `KEY/START_MS.RANDOM/NUMBER`."""
 
 import itertools
 from collections import Counter, defaultdict

@@ -1,4 +1,4 @@
-"""Replays each connection as docs/reference/protocol.md and docs/reference/http.md describe it, and checks it against the model."""
+"""Replays each connection by protocol.md and http.md of docs/reference, and checks it against the model."""
 
 import itertools
 from dataclasses import dataclass
