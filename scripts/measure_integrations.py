@@ -108,9 +108,25 @@ class Origin:
                 while self.behavior == "endless":
                     writer.write(b"HTTP/1.1 200 OK\r\n\r\n" + bytes(1 << 16))
                     await writer.drain()
+                    # `drain` yields only if the socket is full.
+                    await asyncio.sleep(0)
                 writer.write(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}")
         except (OSError, asyncio.IncompleteReadError, asyncio.CancelledError):
             writer.close()
+
+
+def start_origin_process(behavior: str) -> str:
+    """Returns the URL of an origin whose work cannot delay this process's origin."""
+    pipe, child_pipe = multiprocessing.Pipe()
+    context = multiprocessing.get_context("spawn")
+    context.Process(target=run_origin, args=(behavior, child_pipe), daemon=True).start()
+    return str(pipe.recv())
+
+
+def run_origin(behavior: str, pipe: Connection) -> None:
+    loop, origin = asyncio.new_event_loop(), Origin(behavior)
+    pipe.send(loop.run_until_complete(origin.start_server()))
+    loop.run_forever()
 
 
 async def measure_latency(cluster: Cluster) -> None:
@@ -143,13 +159,13 @@ async def measure_actions(cluster: Cluster, rate: int, flags: list[str]) -> None
     await bench.stderr.readuntil(b"the measured time is from Unix time ")
     start_s, end_s = map(float, (await bench.stderr.readline()).split(b" to "))
     deploy_application(cluster, has_presence=False)
-    admin, origin, others = Admin(cluster), Origin("answering"), [Origin("silent"), Origin("endless")]
+    admin, origin = Admin(cluster), Origin("answering")
     count = rate * SCHEDULE_INTERVAL_MS // 1000
     admin.call_procedure(
         "startCalls", key="a", urls=[await origin.start_server()], count=count, everyMs=SCHEDULE_INTERVAL_MS
     )
     if "--stalling" in flags:
-        other_urls = [await other.start_server() for other in others]
+        other_urls = [await asyncio.to_thread(start_origin_process, name) for name in ("silent", "endless")]
         admin.call_procedure("startCalls", key="b", urls=other_urls, count=4, everyMs=SCHEDULE_INTERVAL_MS)
     await asyncio.sleep(start_s - time.time())
     leader = Admin(cluster, find_leader(admin))
@@ -163,6 +179,9 @@ async def measure_actions(cluster: Cluster, rate: int, flags: list[str]) -> None
             f"{len(delays_ms) / (end_s - start_s):.0f} requests a second, after their due times by", delays_ms
         )
     print((await bench.communicate())[0].decode())
+    # Otherwise connections keep arriving while the event loop closes.
+    cluster.stop_all_nodes(is_wiped=False)
+    await asyncio.sleep(1)
 
 
 def find_leader(admin: Admin) -> int:
