@@ -13,8 +13,9 @@ use rustix::process::{Resource, getrlimit};
 use crate::dispatcher::Dispatcher;
 use crate::options::count_cores;
 
-/// Actions get the limit on open files divided by this.
-const SOCKET_DIVISOR: u64 = 8;
+/// Actions get the limit on open files divided by this. With a limit of 20,000, one origin then gets 1,250 sockets, of
+/// which 5,000 requests a second need 1,000 if each takes 200 ms.
+const SOCKET_DIVISOR: u64 = 4;
 const MAX_SOCKET_COUNT: u64 = 1 << 17;
 
 pub(crate) struct Egress {
