@@ -25,7 +25,7 @@ interface ActionLimits {
   readonly timeoutMs?: number;
   /** The most requests of this action that are in flight at once. */
   readonly concurrency?: number;
-  /** The most of those that go to one origin. */
+  /** The most of those that go to one origin: by default three quarters of a given `concurrency`, or else 256. */
   readonly concurrencyPerOrigin?: number;
 }
 

@@ -49,7 +49,9 @@ impl ActionLimits {
 
     /// Returns the most of those that go to one origin.
     pub fn get_concurrency_per_origin(&self) -> usize {
-        let count = self.concurrency_per_origin.or(self.concurrency);
+        // An origin that hangs must leave slots to the others.
+        let count =
+            self.concurrency_per_origin.or(self.concurrency.map(|count| (count - count.div_ceil(4)).max(1)));
         self.get_concurrency().min(count.unwrap_or(DEFAULT_ACTION_CONCURRENCY_PER_ORIGIN) as usize)
     }
 }
