@@ -10,7 +10,7 @@ use curlew_protocol::access::{
     AccessCheck, AccessRequest, AccessResponse, AccessVerdict, MAX_CHECKS_PER_REQUEST,
 };
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
-use curlew_protocol::presence::{MAX_CHANGES_PER_REPORT, PresenceChange};
+use curlew_protocol::presence::{MAX_CHANGES_PER_REPORT, PresenceChange, PresenceReport};
 use curlew_protocol::watch_link::{WatchRequest, WatchResponse};
 use curlew_types::limits::MAX_REQUEST_BYTES;
 use curlew_types::{Arguments, Auth, CallError, CallId, Payload, SystemCode};
@@ -49,6 +49,8 @@ pub fn delegate_token(tokens: &TokenVerifier, token: String, now_ms: u64) -> Res
 pub enum Refusal {
     /// The node answers it with this.
     Respond(Box<LinkResponse>),
+    /// The node answers the refused part with this, and handles what remains of the request.
+    Partial(Box<LinkResponse>),
     /// No gateway sends it, and the node closes the link.
     CloseLink,
 }
@@ -100,13 +102,7 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
         LinkRequest::Presence(report) if report.changes.len() > MAX_CHANGES_PER_REPORT => {
             Err(Refusal::CloseLink)
         }
-        LinkRequest::Presence(report) => {
-            report.changes.retain_mut(|(_, change)| match change {
-                PresenceChange::Connected(auth) => restore_auth(tokens, auth, now_ms).is_ok(),
-                PresenceChange::Disconnected(_) | PresenceChange::Evicted(_) => true,
-            });
-            Ok(())
-        }
+        LinkRequest::Presence(report) => restore_report_auths(tokens, report, now_ms),
         LinkRequest::RelayToLeader
         | LinkRequest::Watch(WatchRequest::Stop(_))
         | LinkRequest::Probe { .. }
@@ -115,6 +111,33 @@ pub fn check_request(tokens: &TokenVerifier, request: &mut LinkRequest, now_ms: 
         | LinkRequest::ReturnedCredits(_)
         | LinkRequest::StartStream { .. }
         | LinkRequest::Access(AccessRequest::Release(_)) => Ok(()),
+    }
+}
+
+/// Fails with the subjects of `report` whose tokens are not accepted. The gateway reports those again, so no token
+/// waits for a login service.
+fn restore_report_auths(
+    tokens: &TokenVerifier,
+    report: &mut PresenceReport,
+    now_ms: u64,
+) -> Result<(), Refusal> {
+    let mut subjects = Vec::new();
+    report.changes.retain_mut(|(_, change)| {
+        let auth = match change {
+            PresenceChange::Connected(auth) => auth,
+            PresenceChange::Disconnected(_) | PresenceChange::Evicted(_) => return true,
+            PresenceChange::Unverified(_) => return false,
+        };
+        let Err(error) = restore_auth_within(tokens, auth, now_ms, Duration::ZERO) else { return true };
+        let Some(subject) = auth.subject.clone() else { return false };
+        subjects.push(Arc::clone(&subject));
+        *change = PresenceChange::Unverified(subject);
+        error.is_temporary()
+    });
+    if subjects.is_empty() {
+        Ok(())
+    } else {
+        Err(Refusal::Partial(Box::new(LinkResponse::UnverifiedSubjects(subjects))))
     }
 }
 
@@ -150,12 +173,21 @@ fn report_removed_key(error: CallError) -> CallError {
 }
 
 fn restore_auth(tokens: &TokenVerifier, auth: &mut Arc<Auth>, now_ms: u64) -> Result<(), CallError> {
+    restore_auth_within(tokens, auth, now_ms, MAX_KEY_FETCH_WAIT)
+}
+
+fn restore_auth_within(
+    tokens: &TokenVerifier,
+    auth: &mut Arc<Auth>,
+    now_ms: u64,
+    timeout: Duration,
+) -> Result<(), CallError> {
     *auth = if auth.subject.is_some() {
         let claims: DelegatedClaims = auth
             .claims
             .to_value()
             .map_err(|_| create_invalid_token_error("the gateway did not forward it"))?;
-        let result = tokens.verify_within(&claims.token, now_ms, MAX_KEY_FETCH_WAIT);
+        let result = tokens.verify_within(&claims.token, now_ms, timeout);
         let identity = refuse_admin(result.map_err(report_removed_key)?)?;
         // The gateway has waited for the issue time by its own estimate of the cluster time.
         tokens.get_activation_delay(&identity, now_ms, MAX_ACTIVATION_DELAY)?;

@@ -166,6 +166,10 @@ fn serve_restricted_link(
             let Err(refusal) = check_request(tokens, request, now_ms) else { return true };
             match refusal {
                 Refusal::Respond(response) => send_messages(&sender, &[response]),
+                Refusal::Partial(response) => {
+                    send_messages(&sender, &[response]);
+                    return true;
+                }
                 Refusal::CloseLink => sender.close(),
             }
             false

@@ -341,6 +341,8 @@ pub enum LinkResponse {
     BranchChanged(Cursor),
     /// The shapes that later replies and events may name. It follows the first status and each deploy, if there are any.
     Shapes(Arc<ShapeTable>),
+    /// The subjects of a presence report whose tokens the node has not accepted. The shard reports them again.
+    UnverifiedSubjects(Vec<Arc<str>>),
 }
 
 impl LinkResponse {

@@ -46,4 +46,7 @@ pub enum PresenceChange {
     Disconnected(Arc<str>),
     /// The same, but the gateway ended it for a reason of its own, so the client is about to reconnect.
     Evicted(Arc<str>),
+    /// A node's replacement for a `Connected` whose token it cannot verify yet. It keeps an online subject online, and
+    /// has no effect on an offline one.
+    Unverified(Arc<str>),
 }

@@ -71,6 +71,9 @@ pub(super) fn handle_link_response(
                 shard.presence.handle_request(shard.now, link, request, identities);
             }
         }
+        LinkResponse::UnverifiedSubjects(subjects) => {
+            shard.presence.schedule_retry(shard.now, link, subjects)
+        }
         LinkResponse::Loads(summary) => {
             let (moves, mut context) = shard.borrow_moves();
             moves.handle_load_summary(&mut context, summary);

@@ -1,6 +1,6 @@
 //! Tells the leader which subjects have a connection to this shard. It holds nothing unless the leader asks for that.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const MAX_REPORTS_PER_REQUEST: usize = 8;
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 /// Without a request for this long, the application no longer declares a presence, or no leader is in reach.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay before the shard reports a subject again whose token the leader has not accepted.
+const RETRY_DELAY: Duration = Duration::from_secs(3);
 
 pub(super) struct PresenceReporter {
     last_id: ListId,
@@ -39,6 +41,8 @@ struct SubjectList {
     /// By a declaration's index and a subject. Never iterated, so its order cannot affect behaviour.
     connection_counts: HashMap<(u8, Arc<str>), u32>,
     unsent: VecDeque<(u8, PresenceChange)>,
+    /// When to report these subjects again. The set is never iterated.
+    retry: Option<(Duration, HashSet<Arc<str>>)>,
 }
 
 /// Returns the keys of [`SubjectList::connection_counts`] under which `auth` counts.
@@ -46,6 +50,16 @@ fn list_keys<'a>(request: &'a PresenceRequest, auth: &'a Auth) -> impl Iterator<
     let presences =
         (0..).zip(&request.presences).filter(|(_, (_, presence))| presence.includes_roles(&auth.roles));
     presences.filter_map(|(index, _)| Some((index, auth.subject.clone()?)))
+}
+
+/// A node that verifies the token takes the roles from it, and a trusting one needs no claims. With both, a full report
+/// could exceed the number of values that a node accepts from a gateway credential.
+fn create_connected_change(auth: &Auth, sends_claims: bool) -> PresenceChange {
+    let subject = auth.subject.clone();
+    PresenceChange::Connected(Arc::new(match sends_claims {
+        true => Auth { subject, claims: auth.claims.clone(), ..Auth::ANONYMOUS },
+        false => Auth { subject, roles: auth.roles.clone(), ..Auth::ANONYMOUS },
+    }))
 }
 
 impl PresenceReporter {
@@ -66,7 +80,7 @@ impl PresenceReporter {
             && (list.link, list.request.generation) == (link, request.generation)
         {
             (list.requested_at, list.allowed_report_count) = (now, MAX_REPORTS_PER_REQUEST);
-            return;
+            return list.queue_due_retries(now, self.sends_claims);
         }
         self.last_id.number += 1;
         self.list = Some(Box::new(SubjectList {
@@ -78,6 +92,7 @@ impl PresenceReporter {
             connections: SecondaryMap::new(),
             connection_counts: HashMap::new(),
             unsent: VecDeque::new(),
+            retry: None,
         }));
         connections.for_each(|(id, auth)| self.set_identity(id, auth));
     }
@@ -87,14 +102,18 @@ impl PresenceReporter {
         let Some(list) = &mut self.list else { return };
         for key in list_keys(&list.request, auth) {
             // It is reported even if the subject is listed, because a node may have refused the earlier token.
-            let remove_claims =
-                || Auth { subject: auth.subject.clone(), roles: auth.roles.clone(), ..Auth::ANONYMOUS };
-            let reported = if self.sends_claims { Arc::clone(auth) } else { Arc::new(remove_claims()) };
-            list.unsent.push_back((key.0, PresenceChange::Connected(reported)));
+            list.unsent.push_back((key.0, create_connected_change(auth, self.sends_claims)));
             *list.connection_counts.entry(key).or_default() += 1;
         }
         if let Some(previous) = list.connections.insert(id, Arc::clone(auth)) {
             list.release_identity(&previous, PresenceChange::Disconnected);
+        }
+    }
+
+    /// Notes that the node at `link` has not accepted the tokens of `subjects`.
+    pub fn schedule_retry(&mut self, now: Duration, link: LinkId, subjects: Vec<Arc<str>>) {
+        if let Some(list) = self.list.as_mut().filter(|list| list.link == link) {
+            list.retry.get_or_insert_with(|| (now + RETRY_DELAY, HashSet::new())).1.extend(subjects);
         }
     }
 
@@ -128,6 +147,14 @@ impl PresenceReporter {
 }
 
 impl SubjectList {
+    fn queue_due_retries(&mut self, now: Duration, sends_claims: bool) {
+        let Some((_, subjects)) = self.retry.take_if(|(retry_at, _)| *retry_at <= now) else { return };
+        for auth in self.connections.values() {
+            let keys = list_keys(&self.request, auth).filter(|(_, subject)| subjects.contains(subject));
+            self.unsent.extend(keys.map(|(index, _)| (index, create_connected_change(auth, sends_claims))));
+        }
+    }
+
     fn release_identity(&mut self, auth: &Auth, create_change: fn(Arc<str>) -> PresenceChange) {
         for key in list_keys(&self.request, auth) {
             let count = self.connection_counts.get_mut(&key).expect("a listed connection is counted");

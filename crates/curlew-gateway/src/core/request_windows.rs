@@ -128,7 +128,9 @@ fn measure_request(request: &LinkRequest) -> usize {
                 PresenceChange::Connected(auth) => {
                     measure_auth(auth) + auth.subject.as_deref().map_or(0, str::len)
                 }
-                PresenceChange::Disconnected(subject) | PresenceChange::Evicted(subject) => subject.len(),
+                PresenceChange::Disconnected(subject)
+                | PresenceChange::Evicted(subject)
+                | PresenceChange::Unverified(subject) => subject.len(),
             };
             report.changes.iter().map(measure_change).sum()
         }

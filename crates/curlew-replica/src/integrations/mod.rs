@@ -128,7 +128,8 @@ impl StateMachine for Integrations {
                 self.actions.end_attempt(now, claim, outcome)
             }
             (IntegrationsInput::PresenceReported(link, report), Some(tracker)) => {
-                tracker.handle_report(now, link, report);
+                let version = self.receiver.get_serving_version(now);
+                tracker.handle_report(now, version.as_ref(), link, report);
             }
             (IntegrationsInput::LinkClosed(link), Some(tracker)) => tracker.close_link(now, link),
             (IntegrationsInput::PresenceReported(..) | IntegrationsInput::LinkClosed(_), None) => {}

@@ -107,7 +107,13 @@ impl PresenceTracker {
         self.request.presences.iter().find(|(other, _)| **other == *name).map(|(_, presence)| presence)
     }
 
-    pub fn handle_report(&mut self, now: Duration, link: LinkId, report: PresenceReport) {
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        version: Option<&Version>,
+        link: LinkId,
+        report: PresenceReport,
+    ) {
         let request = Arc::clone(&self.request);
         if report.generation != request.generation || !self.open_list(now, link, report.list) {
             return;
@@ -118,6 +124,15 @@ impl PresenceTracker {
             let (subject, min_grace) = match change {
                 PresenceChange::Disconnected(subject) => (subject, Duration::ZERO),
                 PresenceChange::Evicted(subject) => (subject, RECONNECTION_GRACE),
+                // If `version` lacks an earlier leader's last records, the shard's retry corrects that.
+                PresenceChange::Unverified(subject) => {
+                    if version.is_some_and(|version| version.is_online(name, &subject))
+                        && listed.insert((index, Arc::clone(&subject)))
+                    {
+                        self.schedule_check((name.clone(), subject), now).link_count += 1;
+                    }
+                    continue;
+                }
                 PresenceChange::Connected(auth) => {
                     if let Some(subject) =
                         auth.subject.clone().filter(|_| presence.includes_roles(&auth.roles))
