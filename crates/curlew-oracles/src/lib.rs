@@ -37,6 +37,8 @@ macro_rules! list_oracles {
             packed_value: schemas::check_packed_value, schemas::create_packed_seeds;
             row: schemas::check_rows, schemas::create_row_seeds;
             deploy: schemas::check_deploys, schemas::create_deploy_seeds;
+            catalog: schemas::check_catalog, schemas::create_catalog_seeds;
+            dotenv: schemas::check_dotenv, schemas::create_dotenv_seeds;
             client_frame: messages::check_client_frame, messages::create_client_frame_seeds;
             server_frame: messages::check_server_frame, messages::create_server_frame_seeds;
             patch: patches::check_patch, patches::create_patch_seeds;

@@ -1,10 +1,12 @@
-//! Type checking, the encodings of rows and keys, and deploy planning.
+//! Type checking, the encodings of rows and keys, deploy planning, the stored catalog, and the dotenv format.
 
 use std::cmp::Ordering;
 use std::sync::LazyLock;
 
 use curlew_types::msgpack::{self, Reader, Token};
-use curlew_types::{Catalog, Dialect, Manifest, TableSchema, Type, check_payload, json, plan_deploy};
+use curlew_types::{
+    Catalog, Dialect, Environment, Manifest, TableSchema, Type, check_payload, json, plan_deploy,
+};
 
 use crate::values::read_reference_value;
 use crate::{bound_allocation, transcode_json};
@@ -177,6 +179,14 @@ pub(crate) fn check_deploys(text: &[u8]) -> bool {
 
 pub(crate) fn create_deploy_seeds() -> Vec<Vec<u8>> {
     let edits = [
+        (
+            r#""tasks":"#,
+            r#""integrations": [
+                ["expire", { "action": { "timeoutMs": 100, "concurrency": 8 } }],
+                ["hook", { "endpoint": { "method": "POST", "path": "/orders/:id" } }],
+                ["online", { "presence": { "roles": ["driver"], "graceMs": 10 } }]
+            ], "tasks":"#,
+        ),
         (r#"["open", "done"]"#, r#"["new", "open", "done"]"#),
         (r#""name": "extra""#, r#""name": "more", "renamedFrom": "extra""#),
         (
@@ -189,4 +199,47 @@ pub(crate) fn create_deploy_seeds() -> Vec<Vec<u8>> {
         ),
     ];
     edits.into_iter().map(|(old, new)| MANIFEST.replace(old, new).into_bytes()).collect()
+}
+
+/// Checks that a decoded catalog has a stable encoding.
+pub(crate) fn check_catalog(bytes: &[u8]) -> bool {
+    let Ok(catalog) = postcard::from_bytes::<Catalog>(bytes) else { return false };
+    let stored = postcard::to_stdvec(&catalog).unwrap();
+    assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<Catalog>(&stored).unwrap()).unwrap(), stored);
+    true
+}
+
+pub(crate) fn create_catalog_seeds() -> Vec<Vec<u8>> {
+    let deploy_manifest =
+        |text: Vec<u8>| plan_deploy(&CATALOG, json::from_slice(&text).unwrap(), &[]).unwrap().catalog;
+    let catalogs = create_deploy_seeds().into_iter().map(deploy_manifest).chain([Catalog::default()]);
+    catalogs.map(|catalog| postcard::to_stdvec(&catalog).unwrap()).collect()
+}
+
+/// Checks that an error names an existing line and quotes nothing, and that variables survive being written in quotes.
+pub(crate) fn check_dotenv(bytes: &[u8]) -> bool {
+    let Ok(text) = str::from_utf8(bytes) else { return false };
+    let environment = match bound_allocation(bytes, 64, || text.parse::<Environment>()) {
+        Ok(environment) => environment,
+        Err(error) => {
+            let (line_number, problem) = error.strip_prefix("line ").unwrap().split_once(": ").unwrap();
+            assert!((1..=text.lines().count()).contains(&line_number.parse().unwrap()), "{error}");
+            let problems =
+                ["expected NAME=VALUE", "the value has no closing quote", "text follows the closing quote"];
+            assert!(problems.contains(&problem), "{error}");
+            return false;
+        }
+    };
+    let format_line = |(name, value): (&str, &str)| {
+        format!("{name}=\"{}\"\n", value.replace('\\', r"\\").replace('"', "\\\"").replace('\r', r"\r"))
+    };
+    assert_eq!(String::from_iter(environment.list_variables().map(format_line)).parse(), Ok(environment));
+    true
+}
+
+pub(crate) fn create_dotenv_seeds() -> Vec<Vec<u8>> {
+    crate::convert_texts(&[
+        "\u{feff}# comment\r\nexport A = two words # comment\r\nB=pa$$w#rd=\u{e9}\nC=",
+        "A='x\\n # y'\nB.c=\"1\\n\\r\\\"2\\d\n3\" # z\nD=`'`",
+    ])
 }

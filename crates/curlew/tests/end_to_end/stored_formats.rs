@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
 use curlew_node::disk::FileDisk;
-use curlew_state::StateLoader;
+use curlew_state::{StateLoader, Version};
 use curlew_storage::CheckpointStore;
 use curlew_types::{Position, Seq};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::integrations::stored_state;
 use crate::support::*;
 
 const STORED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored_formats");
@@ -23,7 +24,7 @@ const LAST_SHOP_ID: u64 = 4;
 /// A directory with `log`, `checkpoint` and `backup`, and the expected contents of each in `NAME.json`.
 struct Fixture(TempDir);
 
-fn prepare_node() -> LocalCluster {
+pub fn prepare_node() -> LocalCluster {
     LocalCluster::prepare(ClusterConfig {
         timeout: TIMEOUT,
         recovers_copies: true,
@@ -32,11 +33,21 @@ fn prepare_node() -> LocalCluster {
     .unwrap()
 }
 
-fn copy_files(source: &Path, target: &Path) {
+pub fn copy_files(source: &Path, target: &Path) {
     fs::create_dir_all(target).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
     }
+}
+
+pub fn load_checkpoint(directory: &Path) -> Version {
+    let loader = StateLoader::new();
+    let disk = FileDisk::open_read_only(directory).unwrap();
+    let checkpoint = CheckpointStore::new(Arc::new(disk)).read_manifest().unwrap().unwrap();
+    for (index, range) in checkpoint.get_manifest().ranges.iter().enumerate().rev() {
+        loader.add_run(range.tree, checkpoint.load_range(index).unwrap().iter()).unwrap();
+    }
+    loader.finish().unwrap().publish()
 }
 
 impl Fixture {
@@ -92,6 +103,7 @@ impl Fixture {
         admin.call("closeShop", json!({ "name": "east" }));
         store_data_directory(&mut cluster, "checkpoint");
         assert!(fixture.get_path("checkpoint/checkpoint-manifest").exists());
+        stored_state::write_fixture(&fixture.get_path("integrations"));
         fixture
     }
 
@@ -114,6 +126,10 @@ impl Fixture {
     }
 
     fn check_all_formats(&self) {
+        // The formats before 006 have no such state.
+        if self.get_path("integrations").exists() {
+            stored_state::check_fixture(&self.get_path("integrations"));
+        }
         for name in ["log", "checkpoint"] {
             let mut cluster = prepare_node();
             copy_files(&self.get_path(name), &cluster.data_directory(0));
@@ -149,13 +165,7 @@ fn every_stored_log_checkpoint_and_backup_opens_with_its_contents() {
 #[test]
 fn every_stored_checkpoint_loads_with_its_events_and_outcomes() {
     for archive in list_archives() {
-        let (fixture, loader) = (Fixture::extract(&archive), StateLoader::new());
-        let disk = FileDisk::open_read_only(&fixture.get_path("checkpoint")).unwrap();
-        let checkpoint = CheckpointStore::new(Arc::new(disk)).read_manifest().unwrap().unwrap();
-        for (index, range) in checkpoint.get_manifest().ranges.iter().enumerate().rev() {
-            loader.add_run(range.tree, checkpoint.load_range(index).unwrap().iter()).unwrap();
-        }
-        let version = loader.finish().unwrap().publish();
+        let version = load_checkpoint(&Fixture::extract(&archive).get_path("checkpoint"));
         let rooms = Vec::from_iter((1..=LAST_SHOP_ID).map(|id| format!("shop:{id}").into()));
         let page = version.read_room_history(
             &rooms,

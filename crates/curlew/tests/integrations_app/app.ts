@@ -58,19 +58,20 @@ function declareAction(options: { timeoutMs?: number; concurrency?: number; conc
 }
 
 export const send = declareAction({ timeoutMs: 600_000, concurrencyPerOrigin: 4 });
+export const sendBounded = declareAction({ timeoutMs: 600_000, concurrency: 4 });
 export const sendQuickly = declareAction({ timeoutMs: 300 });
 export const sendSerially = declareAction({ timeoutMs: 600_000, concurrency: 1 });
 
 export const schedule = mutation({
   args: {
     ...args,
-    name: t.enum(["send", "sendQuickly", "sendSerially"]).default("send"),
+    name: t.enum(["send", "sendBounded", "sendQuickly", "sendSerially"]).default("send"),
     count: t.int().default(1),
     options: t.json().default({}),
   },
   handler(ctx, { name, count, options, ...rest }) {
     for (let index = 0; index < count; index++)
-      ctx.tasks.schedule({ send, sendQuickly, sendSerially }[name], rest, options as object);
+      ctx.tasks.schedule({ send, sendBounded, sendQuickly, sendSerially }[name], rest, options as object);
     addNote(ctx, "schedule", null);
   },
 });
@@ -103,6 +104,10 @@ export const echoLiteral = endpoint({
 });
 
 export const readVariable = query({ args: { name: t.string() }, handler: (ctx, { name }) => ctx.env[name] });
+
+export const signToken = query({
+  handler: (ctx) => ctx.crypto.signJwt({ sub: "ann" }, { algorithm: "RS256", key: ctx.env.PEM, keyId: "k1" }),
+});
 
 export const quoteKey = mutation({
   handler(ctx) {

@@ -82,11 +82,18 @@ test("the tutorial runs with installed packages, its code has no type error, and
   expect(await getStatus("../tsconfig.json")).toBe("404");
 });
 
-test("the example of testing.md passes and has no type error", async () => {
+test.each([
+  ["testing.md", "counter"],
+  ["actions.md", "shop"],
+  ["endpoints.md", "hooks"],
+  ["secrets.md", "links"],
+  ["presence.md", "fleet"],
+  ["rate-limits.md", "pins"],
+])("the example of %s passes and has no type error", async (pageName, directory) => {
   const shell = new Shell();
-  await runPage(shell, "guide/testing.md");
+  await runPage(shell, `guide/${pageName}`);
   await shell.runSuccessful(
-    "cd counter && curlew vendor && cp $CURLEW_SOURCE/examples/starter/tsconfig.json . && tsc",
+    `cd ${directory} && curlew vendor && cp $CURLEW_SOURCE/examples/starter/tsconfig.json . && tsc`,
   );
 });
 

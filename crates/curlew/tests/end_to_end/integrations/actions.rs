@@ -8,6 +8,20 @@ fn create_arguments(origin: &Origin, topic: &str, mut others: Value) -> Value {
     others
 }
 
+fn start_uninitialized_node() -> LocalCluster {
+    let mut cluster = prepare_cluster(1, &format!("KEY={KEY}"), &[]);
+    cluster.nodes_mut()[0].start().unwrap();
+    cluster
+        .wait_for_statuses("the node to start", |statuses| {
+            statuses[0]
+                .as_ref()
+                .filter(|status| status.role == curlew_protocol::link::Role::Uninitialized)
+                .map(drop)
+        })
+        .unwrap();
+    cluster
+}
+
 #[test]
 fn attempts_share_a_key_and_a_rejected_call_sends_nothing() {
     let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
@@ -105,22 +119,13 @@ fn a_restored_copy_sends_nothing_until_it_is_resumed_and_then_uses_the_same_keys
     let mut keys = [claimed.respond(200, ""), origin.take_request().respond(200, "")];
     drop(source);
 
-    let mut cluster = prepare_cluster(1, &format!("KEY={KEY}"), &[]);
-    cluster.nodes_mut()[0].start().unwrap();
-    cluster
-        .wait_for_statuses("the node to start", |statuses| {
-            statuses[0]
-                .as_ref()
-                .filter(|status| status.role == curlew_protocol::link::Role::Uninitialized)
-                .map(drop)
-        })
-        .unwrap();
+    let cluster = start_uninitialized_node();
     let output = create_bulk_command(&cluster, "restore", directory.path()).output().unwrap();
     assert_contains(String::from_utf8_lossy(&output.stderr), "`curlew resume`");
     assert_contains(run_command(&cluster, &["status"]), "actions are paused");
     let read_metrics =
         || create_http_client().get(format!("{}/metrics", cluster.urls()[0])).send().unwrap().text().unwrap();
-    wait_until("the metric counts the paused actions", || read_metrics().contains("curlew_paused_actions 3"));
+    wait_until("the metric counts the paused actions", || read_metrics().contains("curlew_paused_actions 4"));
     assert!((0..3).all(|_| origin.poll_request().is_none()));
 
     assert_contains(run_command(&cluster, &["resume"]), "resumed sendSerially");
@@ -148,4 +153,75 @@ fn a_recovery_with_lost_members_pauses_actions() {
     run_command(&cluster, &["resume", "send"]);
     origin.take_request().respond(200, "");
     wait_for_notes(&admin, "a", 1);
+}
+
+#[test]
+fn concurrency_alone_leaves_slots_to_other_origins() {
+    let ((_cluster, admin), slow, fast) = (start_application(1, &[]), Origin::start(), Origin::start());
+    for (origin, topic) in [(&slow, "slow"), (&fast, "fast")] {
+        admin
+            .call("schedule", create_arguments(origin, topic, json!({ "name": "sendBounded", "count": 20 })));
+    }
+    (0..20).for_each(|_| drop(fast.take_request().respond(200, "")));
+    wait_for_notes(&admin, "fast", 20);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| slow.poll_request())).len(), 3);
+}
+
+#[test]
+fn a_point_in_time_restore_pauses_actions_that_were_deployed_after_its_base() {
+    let (mut source, origin) = (prepare_cluster(1, &format!("KEY={KEY}"), &[]), Origin::start());
+    source.start_all().unwrap();
+    let directory = tempfile::TempDir::new().unwrap();
+    let backup =
+        BackgroundCommand::spawn(create_bulk_command(&source, "backup", directory.path()).arg("--follow"));
+    backup.wait_for_notice("has a new base");
+    source.deploy(Path::new(APP_DIRECTORY)).unwrap();
+    create_caller(&source, "admin", "admin").call("schedule", create_arguments(&origin, "a", json!({})));
+    let key = origin.take_request().respond(200, "");
+    let log = run_command(&source, &["log"]);
+    let record = log.lines().find(|line| line.contains(r#""procedure":"schedule""#)).unwrap();
+    let seq = record.parse::<Value>().unwrap()["seq"].as_u64().unwrap();
+    wait_until("the archive has the record", || {
+        let list = run_successful(create_bulk_command(&source, "backup", directory.path()).arg("--list"));
+        list.parse::<Value>().unwrap()["end"]["seq"].as_u64() > Some(seq)
+    });
+    drop((backup, source));
+
+    let cluster = start_uninitialized_node();
+    run_successful(create_bulk_command(&cluster, "restore", directory.path()).arg(format!("--until={seq}")));
+    assert_contains(run_command(&cluster, &["status"]), "actions are paused");
+    assert!((0..3).all(|_| origin.poll_request().is_none()));
+    run_command(&cluster, &["resume"]);
+    assert_eq!(origin.take_request().respond(200, ""), key);
+}
+
+#[test]
+fn an_https_origin_needs_a_trusted_certificate() {
+    let directories = [(); 2].map(|()| tempfile::TempDir::new().unwrap());
+    let [trusted, untrusted] = directories
+        .each_ref()
+        .map(|directory| curlew_launcher::TlsFiles::generate(directory.path()).unwrap());
+    let (mut cluster, admin) = start_application(1, &[]);
+    cluster.nodes_mut()[0]
+        .environment
+        .push(("SSL_CERT_FILE".into(), trusted.certificate_file.clone().into()));
+    cluster.nodes_mut()[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    // The origin is an endpoint of the same application, behind a gateway with TLS.
+    let fetch_note = |topic, files: curlew_launcher::TlsFiles| {
+        let mut command = cluster.create_command();
+        command.args(["gateway", "--listen=127.0.0.1:0", &format!("--nodes={}", cluster.peer_address(0))]);
+        command.arg("--tls-cert").arg(files.certificate_file).arg("--tls-key").arg(files.key_file);
+        let gateway = BackgroundCommand::spawn(command.arg("--secret-file").arg(cluster.secret_file()));
+        let url = format!(
+            "https://{}/v1/http/echo/literal",
+            gateway.wait_for_notice("listening for clients address=")
+        );
+        admin.call("schedule", json!({ "topic": topic, "url": url }));
+        wait_for_notes(&admin, topic, 1)
+    };
+    assert_eq!(fetch_note("trusted", trusted)["status"], 200);
+    let note = fetch_note("untrusted", untrusted);
+    assert_eq!((&note["status"], &note["isUncertain"]), (&json!(0), &json!(false)));
+    assert_contains(&note["error"], "certificate");
 }

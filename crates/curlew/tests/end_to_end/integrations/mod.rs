@@ -7,6 +7,7 @@ mod origin;
 mod presence;
 mod rate_limits;
 mod secrets;
+pub mod stored_state;
 
 use std::path::{Path, PathBuf};
 
@@ -16,7 +17,7 @@ use serde_json::{Value, json};
 use self::origin::Origin;
 use crate::support::*;
 
-const APP_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/integrations_app");
+pub const APP_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/integrations_app");
 /// The value of `ctx.env.KEY`.
 const KEY: &str = "k3y-4f9a1c77e2";
 

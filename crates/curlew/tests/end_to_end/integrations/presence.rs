@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use curlew_gateway::token::{TokenKey, read_unix_time_ms};
+use curlew_protocol::presence::MAX_CHANGES_PER_REPORT;
 use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
 
 use super::*;
@@ -82,4 +84,26 @@ fn a_callback_is_retried_after_storage_full() {
     });
     admin.call("toggleFlag", &filler);
     assert_eq!(wait_for_notes(&admin, &subject, 1), "online");
+}
+
+#[test]
+fn a_full_report_of_tokens_with_many_roles_fits_a_restricted_link() {
+    let cluster = start_empty_cluster(1);
+    let (_gateway, url) =
+        crate::security::start_restricted_gateway_with_flags(&cluster, &["--gateway-threads=1"]);
+    let secret = std::fs::read_to_string(cluster.secret_file()).unwrap().parse().unwrap();
+    let (key, roles) = (
+        TokenKey::new(&secret),
+        Vec::from_iter((0..600).map(|role| role.to_string()).chain(["driver".into()])),
+    );
+    let _sockets = Vec::from_iter((0..MAX_CHANGES_PER_REPORT).map(|number| {
+        let token = key.mint(&format!("d{number}"), &roles, read_unix_time_ms(), Duration::from_secs(3600));
+        let mut socket = Socket::open(&url, Some(&token.unwrap()));
+        socket.read_frame("welcome");
+        socket
+    }));
+    cluster.deploy(Path::new(APP_DIRECTORY)).unwrap();
+    wait_until("every subject is online", || {
+        run_command(&cluster, &["log"]).matches("driverPresence.onOnline").count() == MAX_CHANGES_PER_REPORT
+    });
 }

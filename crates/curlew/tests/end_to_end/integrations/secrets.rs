@@ -70,3 +70,57 @@ fn a_changed_file_is_reloaded_and_status_warns_while_nodes_differ() {
     });
     assert_eq!(admin.call("readVariable", json!({ "name": "OTHER" })), "a\nb");
 }
+
+#[test]
+fn an_rs256_token_has_a_valid_signature() {
+    use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
+    use ring::signature::{KeyPair, RSA_PKCS1_2048_8192_SHA256, RsaKeyPair, UnparsedPublicKey};
+
+    let pkcs1 = include_bytes!("../security/rsa_test_key.der").to_vec();
+    let encode_der =
+        |tag, content: &[u8]| [&[tag, 0x82], &(content.len() as u16).to_be_bytes()[..], content].concat();
+    // Version 0, and the algorithm rsaEncryption.
+    let prefix = b"\x02\x01\x00\x30\x0d\x06\x09\x2a\x86\x48\x86\xf7\x0d\x01\x01\x01\x05\x00";
+    let pkcs8 = encode_der(0x30, &[&prefix[..], &encode_der(0x04, &pkcs1)].concat());
+    let pair = RsaKeyPair::from_der(&pkcs1).unwrap();
+    let public_key = UnparsedPublicKey::new(&RSA_PKCS1_2048_8192_SHA256, pair.public_key());
+    for (label, document) in [("RSA PRIVATE KEY", pkcs1), ("PRIVATE KEY", pkcs8)] {
+        let body = BASE64_STANDARD.encode(document);
+        let mut cluster =
+            prepare_cluster(1, &format!("PEM='-----BEGIN {label}-----\n{body}\n-----END {label}-----'"), &[]);
+        cluster.start_all().unwrap();
+        cluster.deploy(Path::new(APP_DIRECTORY)).unwrap();
+        let token = create_caller(&cluster, "admin", "admin").call("signToken", "{}");
+        let (message, signature) = token.as_str().unwrap().rsplit_once('.').unwrap();
+        let decode_part = |part: &str| BASE64_URL_SAFE_NO_PAD.decode(part).unwrap();
+        public_key.verify(message.as_bytes(), &decode_part(signature)).unwrap();
+        let parts =
+            message.split('.').map(|part| serde_json::from_slice::<Value>(&decode_part(part)).unwrap());
+        assert_eq!(
+            Value::from_iter(parts),
+            json!([{ "alg": "RS256", "kid": "k1", "typ": "JWT" }, { "sub": "ann" }])
+        );
+    }
+}
+
+#[test]
+fn dev_reads_and_reloads_the_env_file_of_its_application() {
+    let application = create_application("export const readKey = query({ handler: (ctx) => ctx.env.KEY });");
+    let directory = application.path();
+    let create_command = |arguments: &[&str]| {
+        let mut command = std::process::Command::new(BINARY);
+        command
+            .args(arguments)
+            .current_dir(directory)
+            .env_clear()
+            .env("XDG_STATE_HOME", directory.join("state"));
+        command
+    };
+    std::fs::write(directory.join(".env"), "KEY=first").unwrap();
+    let dev = BackgroundCommand::spawn(&mut create_command(&["dev"]));
+    dev.read_result();
+    let read_key = || run_successful(&mut create_command(&["call", "readKey"])).parse::<Value>().unwrap();
+    assert_eq!(read_key(), "first");
+    std::fs::write(directory.join(".env"), "KEY=second").unwrap();
+    wait_until("the file is reloaded", || read_key() == "second");
+}

@@ -55,6 +55,13 @@ fn write_gateway_credential(cluster: &LocalCluster) {
 
 /// Starts a gateway that has only the file `credential` in the cluster's directory, and returns its URL.
 pub fn start_restricted_gateway(cluster: &LocalCluster) -> (BackgroundCommand, String) {
+    start_restricted_gateway_with_flags(cluster, &[])
+}
+
+pub fn start_restricted_gateway_with_flags(
+    cluster: &LocalCluster,
+    flags: &[&str],
+) -> (BackgroundCommand, String) {
     write_gateway_credential(cluster);
     let mut command = cluster.create_command();
     command.args([
@@ -63,7 +70,7 @@ pub fn start_restricted_gateway(cluster: &LocalCluster) -> (BackgroundCommand, S
         &format!("--nodes={}", cluster.peer_address(0)),
         "--secret-file",
     ]);
-    let gateway = BackgroundCommand::spawn(command.arg(cluster.directory().join("credential")));
+    let gateway = BackgroundCommand::spawn(command.arg(cluster.directory().join("credential")).args(flags));
     let url = format!("http://{}", gateway.wait_for_notice("listening for clients address="));
     wait_until("the gateway serves", || {
         let response = Caller::new(&url).send("getCount", "{}");
@@ -118,7 +125,7 @@ impl Socket {
 
     /// Returns the fields of the next frame other than a heartbeat, which must be of `expected_kind`.
     #[track_caller]
-    fn read_frame(&mut self, expected_kind: &str) -> Value {
+    pub fn read_frame(&mut self, expected_kind: &str) -> Value {
         let mut frame = self.read_any_frame();
         assert!(frame.get(expected_kind).is_some(), "expected {expected_kind}, got {frame}");
         frame[expected_kind].take()

@@ -367,3 +367,49 @@ fn each_provider_of_a_login_file_has_its_own_keys_roles_and_subjects() {
         }
     }
 }
+
+/// Connects the driver `ann` to a gateway with a credential, and restarts the node while the login service has no keys.
+/// Checks her presence callbacks after `delay`, and again once the service has recovered.
+fn check_presence_without_keys(is_deployed_first: bool, delay: Duration, expected_notes: Value) {
+    let key = SigningKey::generate(Algorithm::ES256, "e");
+    let (server, url) = KeyServer::listen(&[&key]);
+    let flags = [&format!("--jwks-url={url}"), "--jwt-issuer=login", "--jwt-audience=app"];
+    let config = ClusterConfig {
+        timeout: TIMEOUT,
+        node_arguments: flags.map(Into::into).into(),
+        ..ClusterConfig::new(BINARY, 1)
+    };
+    let mut cluster = LocalCluster::start(config).unwrap();
+    let (_gateway, gateway_url) = start_restricted_gateway(&cluster);
+    let ann = Caller::new(&gateway_url).with_token(Some(&key.sign(json!({ "roles": ["driver"] }))));
+    let (admin, application) =
+        (create_caller(&cluster, "admin", "admin"), Path::new(crate::integrations::APP_DIRECTORY));
+    let list_notes = || admin.call("listNotes", json!({ "topic": "ann" }));
+    cluster
+        .deploy(create_application("export const lobby = room({ key: null, access: 'public' });").path())
+        .unwrap();
+    let _stream = ann.open_events("room=lobby", &[]).unwrap();
+    if is_deployed_first {
+        cluster.deploy(application).unwrap();
+        wait_until("ann is online", || list_notes() == json!(["online"]));
+    }
+    server.body.lock().unwrap().clear();
+    cluster.nodes_mut()[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    cluster.deploy(application).unwrap();
+    std::thread::sleep(delay);
+    assert_eq!(list_notes(), expected_notes);
+    server.publish_keys(&[&key]);
+    wait_until("ann is online", || list_notes() == json!(["online"]));
+}
+
+#[test]
+fn a_connected_subject_stays_online_while_a_new_leader_cannot_verify_its_token() {
+    let delay = Duration::from_millis(curlew_types::limits::MIN_RECONNECTION_GRACE_MS + 3000);
+    check_presence_without_keys(true, delay, json!(["online"]));
+}
+
+#[test]
+fn an_offline_subject_goes_online_only_once_the_leader_can_verify_its_token() {
+    check_presence_without_keys(false, Duration::from_secs(2), json!([]));
+}
