@@ -14,6 +14,7 @@ import hmac
 import http.client
 import json
 import multiprocessing
+import os
 import re
 import resource
 import shutil
@@ -192,9 +193,10 @@ def find_leader(admin: Admin) -> int:
 def hold_streams(key: bytes, address: str, numbers: range, pipe: Connection) -> None:
     """Opens an event stream for each driver, says so, and keeps them until `pipe` closes."""
     host, port = address.split(":")
-    streams = []
+    # One source address has too few ports for all the processes.
+    streams, source_host = [], f"127.77.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
     for number in numbers:
-        stream = socket.create_connection((host, int(port)))
+        stream = socket.create_connection((host, int(port)), source_address=(source_host, 0))
         token = mint_token(key, f"d{number}", "driver")
         stream.sendall(
             f"GET /v1/events?room=driver:d{number}&access_token={token} HTTP/1.1\r\nhost: a\r\n\r\n".encode()
