@@ -89,12 +89,19 @@ test.each([
   ["secrets.md", "links"],
   ["presence.md", "fleet"],
   ["rate-limits.md", "pins"],
+  ["recipes/nearest-couriers.md", "nearest"],
+  ["recipes/workflow.md", "workflow"],
+  ["recipes/expiring-data.md", "expiry"],
 ])("the example of %s passes and has no type error", async (pageName, directory) => {
   const shell = new Shell();
   await runPage(shell, `guide/${pageName}`);
   await shell.runSuccessful(
     `cd ${directory} && curlew vendor && cp $CURLEW_SOURCE/examples/starter/tsconfig.json . && tsc`,
   );
+});
+
+test("the example of recipes/analytics.md prints its report", async () => {
+  await runPage(new Shell(), "guide/recipes/analytics.md");
 });
 
 test("the examples of the reference pages are valid declarations without a type error", async () => {
