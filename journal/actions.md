@@ -61,3 +61,29 @@ secret, so `/v1/status` allows no guessing.
 Clerk's session-token page lists `azp` and no `aud` among the default claims, and Cognito's access tokens carry `client_id`. So the audience falls back to those claims, but only in a token without `aud`: otherwise a token for another API
 with the same client would pass. Auth0 requires namespaced custom claims, whose names hold dots, so `rolesClaim` tries the whole name before it splits. Those three shapes were checked against excerpts of the providers' own pages. Clerk's `o.rol` and Keycloak's `realm_access` were checked against
 published source code, and Entra's and Firebase's claims against third-party references. No test uses a real provider.
+
+## Measurements
+
+Five local nodes of a release build without LTO, with data in RAM, on a shared 32-core machine. The command is `scripts/measure_integrations.py actions 5000 FLAGS`, and the origin takes 200 ms. Each row is one run.
+
+| Sockets of all actions | Flags | Requests a second | Due time to origin, p50 / p99 | Late share | Leader |
+|---|---|--:|--:|--:|--:|
+| An eighth of 20,000 files | `--scale 0.1 --rows 500000 --duration-s 12` | 3,076 | 3,500 / 5,748 ms | 0 | 1.6 cores, 1,124 MB |
+| A quarter | The same | 4,992 | 11 / 16 ms | 0 | 1.7 cores, 1,171 MB |
+| A quarter | The same, and `--stalling` | 5,000 | 11 / 17 ms | 0 | 2.1 cores, 1,311 MB |
+| A quarter | `--stalling --rows 2000000 --connections 40000 --duration-s 15`, at a load average of 66 to 86 | 4,987 | 33 / 64 ms | 0 | 2.7 cores, 1,981 MB |
+| | | 5,001 | 35 / 73 ms | 0 | 2.7 cores, 2,116 MB |
+| | | 4,997 | 34 / 71 ms | 0 | 2.7 cores, 2,099 MB |
+
+The first run missed 5,000. The first guess, that the Python origins delayed each other, was wrong: separate processes changed nothing. One origin had 625 sockets, and 625 / 0.2 s is 3,125.
+
+Still unmeasured: `peak` with all 200,000 connections and 60 million rows, for which the script would have to start gateways; memory over minutes of a hanging origin; and the cost to an application that declares none of this.
+
+## The default of `concurrencyPerOrigin`
+
+With only `concurrency`, one origin could take every slot. Applying `concurrency` to each origin would break its promise as an upper bound. So an origin gets three quarters of it. Two hanging origins can still fill it.
+
+## A rate limit's test that failed once
+
+Three of its 60 calls got neither 422 nor 429. The calls had no idempotency keys, so the test's client did not repeat a 504. Pausing both followers during such a burst reproduces that pattern: exactly the calls that have records
+get 504, and the rest get 429. The original run's statuses were not kept. The burst now has keys, and that fault is a test of its own.

@@ -22,3 +22,14 @@ Three cases shaped it:
   would go offline while connected. So every unlisted subject gets 30 s.
 
 An event stream counts only once its response has begun, because its token's revocation is checked after it is admitted.
+
+## A token that the leader cannot verify
+
+A node dropped such a subject from a restricted gateway's report, so a new leader without the login service's keys took connected subjects offline. Waiting for the keys would stall the link, and trusting the gateway would let it bring
+any subject online. So a temporary failure only keeps an online subject online, which also bounds the leader's memory, and the gateway repeats the token every 3 s. The cost is that a credential's holder can delay an `onOffline`
+without that subject's token.
+
+## Measurement
+
+One run of `scripts/measure_integrations.py presence 200000` on a shared 32-core machine, with event streams on 13 gateways: all were online after 13.5 s. A gateway was killed, and half of its clients reconnected. The other 7,692 were
+offline after 30.5 s. After the leader was killed too, the log had exactly one `onOnline` for each driver, and one `onOffline` for each of those 7,692.
