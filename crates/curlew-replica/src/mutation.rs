@@ -7,7 +7,7 @@ use curlew_btree::prefetch_value;
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_protocol::link::{Call, CallMode};
 use curlew_queue::{FlowIds, Share};
-use curlew_state::{Admission, CallOrigin, Overlay, PreparedAdmission, Version};
+use curlew_state::{Admission, CallOrigin, CallOriginOf, Overlay, PreparedAdmission, Version};
 use curlew_types::{
     Arguments, Auth, CallError, CallId, Epoch, Payload, Seq, SessionCall, SessionId, SystemCode,
     check_payload,
@@ -135,17 +135,21 @@ impl Mutation {
         self.arguments.payload.0.len() + self.auth.claims.0.len()
     }
 
-    /// It copies the names. Counting references to them would take their cache lines from every other thread.
-    pub(crate) fn to_origin(&self) -> CallOrigin {
-        CallOrigin {
-            subject: self.auth.subject.as_deref().map(Arc::from),
+    #[inline]
+    pub(crate) fn as_origin(&self) -> CallOriginOf<&str> {
+        CallOriginOf {
+            subject: self.auth.subject.as_deref(),
             address_group: self.auth.get_address_group_index(),
             call_id: self.call_id.clone(),
             order: self.order,
             first_sent_ms: self.first_sent_ms,
-            procedure: Arc::from(&*self.name),
+            procedure: &self.name,
             fingerprint: self.fingerprint,
         }
+    }
+
+    pub(crate) fn to_origin(&self) -> CallOrigin {
+        self.as_origin().to_owned_origin()
     }
 
     /// Answers the call if `version` shows that it will not run now or again. Returns whether it did.

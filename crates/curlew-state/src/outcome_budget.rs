@@ -12,7 +12,7 @@ use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallError, CallId, CallResult, RESERVE
 use serde::{Deserialize, Serialize};
 
 use crate::outcomes::{get_address_group_bytes, get_subject_bytes, has_session};
-use crate::{CallOrigin, Origin, Version};
+use crate::{CallOriginOf, Text, Version};
 
 /// The share at which the halving ends.
 const MIN_SHARE_BYTES: u64 = 1 << 10;
@@ -80,12 +80,12 @@ fn is_within_group_share(group_bytes: i64, share_bytes: u64) -> bool {
     (group_bytes as u64) < share_bytes / ADDRESS_GROUP_COUNT as u64
 }
 
-fn is_admin_command(call: &CallOrigin, is_admin: bool) -> bool {
+fn is_admin_command(call: &CallOriginOf<impl Text>, is_admin: bool) -> bool {
     is_admin && call.procedure.starts_with(RESERVED_PREFIX)
 }
 
 /// Returns whether `call` is an acknowledgement that leaves its session with no other outcome.
-fn is_final_acknowledgement(call: &CallOrigin) -> bool {
+fn is_final_acknowledgement(call: &CallOriginOf<impl Text>) -> bool {
     let (CallId::Session { number, .. }, Some(order)) = (&call.call_id, call.order) else { return false };
     &*call.procedure == ACKNOWLEDGE_PROCEDURE && order.lowest >= *number
 }
@@ -108,7 +108,7 @@ impl Version {
 
     /// Returns whether `call`, which has no outcome yet, must be refused because its subject holds its share
     /// of the small outcomes. Only an admin's own outcomes count against an admin.
-    pub fn is_outcome_table_full(&self, call: &CallOrigin, is_admin: bool) -> bool {
+    pub fn is_outcome_table_full(&self, call: &CallOriginOf<impl Text>, is_admin: bool) -> bool {
         let used_bytes = self.metadata().outcome_bytes.small as u64;
         let max_bytes = self.config().max_outcome_table_bytes;
         let max_share_bytes = self.config().max_outcome_bytes_per_subject;
@@ -133,7 +133,7 @@ impl Version {
     }
 
     /// Returns the size of the outcomes of `call`'s address group, if it has one.
-    fn find_group_bytes(&self, call: &CallOrigin) -> Option<OutcomeBytes> {
+    fn find_group_bytes(&self, call: &CallOriginOf<impl Text>) -> Option<OutcomeBytes> {
         let address_group = call.address_group.filter(|_| call.subject.is_none())?;
         Some(get_address_group_bytes(self.store(), address_group))
     }
@@ -142,12 +142,11 @@ impl Version {
     #[inline]
     pub(crate) fn check_result_budget(
         &self,
-        origin: &Origin,
+        call: &CallOriginOf<impl Text>,
         result: &CallResult,
         is_admin: bool,
     ) -> Result<(), CallError> {
         let result_bytes = result.as_ref().map_or_else(CallError::size_bytes, |value| value.0.len());
-        let Origin::Call(call) = origin else { return Ok(()) };
         if result_bytes <= MAX_SMALL_RESULT_BYTES || is_admin_command(call, is_admin) {
             return Ok(());
         }

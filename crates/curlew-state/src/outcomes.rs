@@ -27,7 +27,7 @@ pub(crate) use self::pending::RootIndex;
 use crate::StateConfig;
 use crate::encoding::{ByteBuffer, Key, Value, append_encoded, decode_value, encode_value};
 use crate::outcome_budget::OutcomeBytes;
-use crate::record::{CallOrigin, StoredCaller};
+use crate::record::{CallOriginOf, StoredCaller, Text};
 use crate::store::{OUTCOMES_TREE, ReadStore, SUBJECT_BYTES_TREE};
 
 const SESSION_KIND: u8 = 0;
@@ -225,7 +225,7 @@ pub(crate) fn get_address_group_bytes(store: &impl ReadStore, address_group: u8)
 }
 
 /// Returns whether `call` belongs to a session that has an entry.
-pub(crate) fn has_session(store: &impl ReadStore, call: &CallOrigin) -> bool {
+pub(crate) fn has_session(store: &impl ReadStore, call: &CallOriginOf<impl Text>) -> bool {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
     root_key[0] == SESSION_KIND && store.get(OUTCOMES_TREE, &root_key).is_some()
 }
@@ -233,7 +233,7 @@ pub(crate) fn has_session(store: &impl ReadStore, call: &CallOrigin) -> bool {
 pub(crate) fn admit_call(
     store: &impl ReadStore,
     config: &StateConfig,
-    call: &CallOrigin,
+    call: &CallOriginOf<impl Text>,
     time_ms: u64,
 ) -> Admission {
     let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
@@ -250,7 +250,7 @@ pub(crate) fn admit_call(
 pub(crate) fn is_call_skipped(
     store: &impl ReadStore,
     config: &StateConfig,
-    call: &CallOrigin,
+    call: &CallOriginOf<impl Text>,
     time_ms: u64,
 ) -> bool {
     let CallId::Session { number, .. } = call.call_id else { return false };
@@ -263,14 +263,14 @@ pub(crate) fn is_call_skipped(
         && get_unexpired(store, &root_key, last_admissible_ms).is_some()
 }
 
-fn is_within_max_age(config: &StateConfig, call: &CallOrigin, time_ms: u64) -> bool {
+fn is_within_max_age(config: &StateConfig, call: &CallOriginOf<impl Text>, time_ms: u64) -> bool {
     call.first_sent_ms.abs_diff(time_ms) <= get_max_age_ms(config, &call.call_id)
 }
 
 /// Decides on a call that has no outcome.
 fn admit_new_call(
     config: &StateConfig,
-    call: &CallOrigin,
+    call: &CallOriginOf<impl Text>,
     root_key: &[u8],
     session: Option<Session>,
     time_ms: u64,

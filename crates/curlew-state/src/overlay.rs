@@ -1,6 +1,7 @@
 //! The executor's view: a committed version, and the records that are executed but not yet applied.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use curlew_types::{CallResult, Catalog, Payload, Seq};
@@ -9,11 +10,12 @@ use crate::batch::{BatchBuilder, EffectBuffer};
 use crate::deploy::BackfillPace;
 use crate::encoding::{decode_value, split_numbered_key};
 use crate::outcomes::RootIndex;
+use crate::record::OriginOf;
 use crate::speculation::SlowRun;
 use crate::store::{PendingStore, ReadStore, TASKS_TREE};
 use crate::{
-    BatchId, CallOrigin, DueTask, Origin, SerialCounts, SizeLimit, Speculation, TaskPosition, Transaction,
-    Version, outcomes, tasks,
+    BatchId, CallOriginOf, DueTask, Origin, SerialCounts, SizeLimit, Speculation, TaskPosition, Text,
+    Transaction, Version, outcomes, tasks,
 };
 
 /// A batch takes no further record once it has this size, so that one Raft entry stays small.
@@ -36,8 +38,8 @@ pub struct EncodedBatch {
     pub bytes: Vec<u8>,
 }
 
-/// A catalog behind a count that only one overlay uses, so that no other thread contends for it.
-pub type LocalCatalog = Arc<Arc<Catalog>>;
+/// A catalog behind a count that only one overlay uses, so that sharing it needs no atomic operation.
+pub type LocalCatalog = Rc<Arc<Catalog>>;
 
 struct UnsentBatch {
     builder: BatchBuilder,
@@ -97,7 +99,7 @@ impl Overlay {
             size_limit: base.size_limit(),
             roots: RootIndex::new(base.seq()),
             deploy_seq: base.get_deploy_seq(),
-            catalog: Arc::new(Arc::clone(base.catalog())),
+            catalog: Rc::new(Arc::clone(base.catalog())),
             store: PendingStore::new(base),
             effects: EffectBuffer::default(),
             unsent_batches: VecDeque::new(),
@@ -124,7 +126,7 @@ impl Overlay {
 
     /// Returns the base's catalog.
     pub fn share_catalog(&self) -> LocalCatalog {
-        Arc::clone(&self.catalog)
+        Rc::clone(&self.catalog)
     }
 
     /// Returns [`Version::get_deploy_seq`] of the base, without a search.
@@ -188,7 +190,7 @@ impl Overlay {
             self.pending_growth_bytes -= growth_bytes;
         }
         if !Arc::ptr_eq(&*self.catalog, version.catalog()) {
-            self.catalog = Arc::new(Arc::clone(version.catalog()));
+            self.catalog = Rc::new(Arc::clone(version.catalog()));
         }
         self.roots.remove_through(version.seq());
         self.store.rebase(version, self.oldest_speculation_seq.unwrap_or(Seq(u64::MAX)));
@@ -331,11 +333,16 @@ impl Overlay {
     }
 
     /// Finishes the open record. This is the point from which later transactions see its effects.
-    pub(crate) fn append_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
+    pub(crate) fn append_record(
+        &mut self,
+        time_ms: u64,
+        origin: &OriginOf<impl Text>,
+        result: &CallResult,
+    ) -> Seq {
         if self.store.is_speculative() {
             return self.capture_record(time_ms, origin, result);
         }
-        let call = if let Origin::Call(call) = origin { Some(call) } else { None };
+        let call = if let OriginOf::Call(call) = origin { Some(call) } else { None };
         self.finish_record(time_ms, call, |effects, output| {
             effects.append_record_body(origin, result, output)
         })
@@ -345,7 +352,7 @@ impl Overlay {
     pub(crate) fn finish_record(
         &mut self,
         time_ms: u64,
-        call: Option<&CallOrigin>,
+        call: Option<&CallOriginOf<impl Text>>,
         append_body: impl FnOnce(&EffectBuffer, &mut Vec<u8>),
     ) -> Seq {
         assert!(!self.is_deploy_pending, "no record may follow a pending deploy");

@@ -2,6 +2,7 @@
 //!
 //! A type whose name ends in `Of` holds its texts as `S`, so that a decoder can borrow them from the batch.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use curlew_types::{CallId, CallResult, Seq, SessionCall, TableId};
@@ -24,6 +25,11 @@ pub struct Record<'a> {
     /// Its changes and events, in the order in which they were made.
     pub effects: Vec<Effect<'a>>,
 }
+
+/// A text of an origin, which is owned or borrowed.
+pub trait Text: Deref<Target = str> + Serialize {}
+
+impl<S: Deref<Target = str> + Serialize> Text for S {}
 
 /// An origin that owns its texts.
 pub type Origin = OriginOf<Arc<str>>;
@@ -68,6 +74,21 @@ pub struct CallOriginOf<S> {
     pub procedure: S,
     /// A hash of the procedure and its arguments, which tells a retry from a reuse of `call_id`.
     pub fingerprint: u128,
+}
+
+impl<S: Text> CallOriginOf<S> {
+    /// Returns a copy that owns its texts.
+    pub fn to_owned_origin(&self) -> CallOrigin {
+        CallOrigin {
+            subject: self.subject.as_deref().map(Arc::from),
+            address_group: self.address_group,
+            call_id: self.call_id.clone(),
+            order: self.order,
+            first_sent_ms: self.first_sent_ms,
+            procedure: Arc::from(&*self.procedure),
+            fingerprint: self.fingerprint,
+        }
+    }
 }
 
 /// The encoding of a [`CallOrigin`]'s subject and address group. Earlier formats stored an optional subject,

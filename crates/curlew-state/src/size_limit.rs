@@ -13,7 +13,7 @@ use crate::store::{
     CATALOGS_TREE, FIRST_APPLICATION_TREE, REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, TASKS_BY_TIME_TREE,
     TASKS_TREE, TreeId,
 };
-use crate::{BuiltinTable, CallOrigin, Effect, Origin, Overlay, StateConfig, Version};
+use crate::{BuiltinTable, CallOriginOf, Effect, Origin, Overlay, StateConfig, Text, Version};
 
 /// What an entry counts for beyond its key and value: its two offsets. Node headers take about as much as
 /// the keys' shared prefixes save.
@@ -119,7 +119,7 @@ pub(crate) fn count_data_bytes(trees: &Snapshot) -> u64 {
 }
 
 /// Returns whether `call` is a command that may grow the data past the limit. An import is not one.
-pub(crate) fn is_exempt_command(call: &CallOrigin) -> bool {
+pub(crate) fn is_exempt_command(call: &CallOriginOf<impl Text>) -> bool {
     [RUN_TASK_PROCEDURE, RETRY_TASK_PROCEDURE, CLAIM_ATTEMPTS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE]
         .contains(&&*call.procedure)
 }

@@ -10,10 +10,11 @@ use curlew_types::{CallError, CallResult, Catalog, Seq, TableId};
 use smallvec::SmallVec;
 
 use crate::encoding::encode_value;
+use crate::record::OriginOf;
 use crate::revocations::write_pending_revocation;
 use crate::rows::read_serial;
 use crate::store::{PackedRun, REVOCATIONS_TREE, SERIALS_TREE};
-use crate::{CallOrigin, Origin, Overlay, ReadSet, ReadTracker, TaskKey, TreeSet, Version};
+use crate::{CallOrigin, CallOriginOf, Overlay, ReadSet, ReadTracker, TaskKey, Text, TreeSet, Version};
 
 /// For each of some tables, the number of serial keys that one or more records take.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,7 +79,7 @@ pub struct Speculation {
     growth_bytes: i64,
     serial_counts: SerialCounts,
     /// Set if the result counts against the budget for large ones.
-    large_result: Option<Box<(Origin, CallResult)>>,
+    large_result: Option<Box<(CallOrigin, CallResult)>>,
     pub(crate) limit_inputs: LimitInputs,
 }
 
@@ -204,7 +205,12 @@ impl Overlay {
     }
 
     /// Sets the open record of a speculator's overlay aside, and returns the number that it expects.
-    pub(crate) fn capture_record(&mut self, time_ms: u64, origin: &Origin, result: &CallResult) -> Seq {
+    pub(crate) fn capture_record(
+        &mut self,
+        time_ms: u64,
+        origin: &OriginOf<impl Text>,
+        result: &CallResult,
+    ) -> Seq {
         self.record_body.clear();
         self.effects.append_record_body(origin, result, &mut self.record_body);
         let (run, required_seq) = self.store.pack_run(&self.record_body);
@@ -219,7 +225,10 @@ impl Overlay {
             read_trees: self.store.get_tracker().map(ReadTracker::get_trees).unwrap_or_default(),
             growth_bytes: self.growth_bytes,
             serial_counts: std::mem::take(&mut self.serial_counts),
-            large_result: is_large.then(|| Box::new((origin.clone(), result.clone()))),
+            large_result: match origin {
+                OriginOf::Call(call) if is_large => Some(Box::new((call.to_owned_origin(), result.clone()))),
+                _ => None,
+            },
             limit_inputs: LimitInputs::default(),
         });
         self.roll_back();
@@ -245,8 +254,8 @@ impl Overlay {
         } else if !self.has_capacity_for_record(speculation.growth_bytes, revocation_bytes) {
             return Err(SpeculationError::Limit(self.size_limit.create_error()));
         }
-        let Some((origin, result)) = speculation.large_result.as_deref() else { return Ok(()) };
-        self.base().check_result_budget(origin, result, is_admin).map_err(SpeculationError::Limit)
+        let Some((call, result)) = speculation.large_result.as_deref() else { return Ok(()) };
+        self.base().check_result_budget(call, result, is_admin).map_err(SpeculationError::Limit)
     }
 
     /// Like [`Overlay::commit_speculation`], but the record gets `time_ms`, or the last record's time if that is later. If
@@ -254,7 +263,7 @@ impl Overlay {
     pub fn commit_late_speculation(
         &mut self,
         speculation: &Speculation,
-        call: Option<&CallOrigin>,
+        call: Option<&CallOriginOf<impl Text>>,
         time_ms: u64,
     ) -> Result<(), SpeculationError> {
         let Speculation { base_seq, required_seq, run, growth_bytes, serial_counts, .. } = speculation;

@@ -83,7 +83,7 @@ impl Answers {
         }
         for received in lookups {
             let ReceivedMutation { mutation, address, received_at, .. } = &received;
-            if overlay.is_staged_call(&mutation.to_origin()) && now < *received_at + CALL_TIMEOUT {
+            if overlay.is_staged_call(&mutation.as_origin()) && now < *received_at + CALL_TIMEOUT {
                 self.staged.push(received);
             } else if !mutation.answer_from_state(base, time_ms, *address, outbox) {
                 outbox.redirect(*address, true);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
 use curlew_script::{CallContext, Interpreter};
-use curlew_state::{CallOrigin, DueTask, Overlay, ReadSet, Transaction, Version};
+use curlew_state::{DueTask, Overlay, ReadSet, Transaction, Version};
 use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
 
 use super::deploy::{self, check_deploy_call};
@@ -63,7 +63,6 @@ impl Runner {
         overlay: &mut Overlay,
         Inputs { time_ms, random_seed, .. }: Inputs,
         call: &Mutation,
-        origin: CallOrigin,
         time_limit: Option<Duration>,
     ) -> Result<Option<CallError>, Unrecorded> {
         call.check_caller(overlay)?;
@@ -75,7 +74,12 @@ impl Runner {
                 &arguments.source_map,
                 self.max_top_level_bytes,
             );
-            deploy::commit_deploy(overlay, time_ms, origin, manifest.map(|manifest| (arguments, manifest)));
+            deploy::commit_deploy(
+                overlay,
+                time_ms,
+                call.to_origin(),
+                manifest.map(|manifest| (arguments, manifest)),
+            );
             return Ok(None);
         }
         let (catalog, checked_arguments) = (overlay.share_catalog(), call.get_checked_arguments(overlay));
@@ -103,7 +107,7 @@ impl Runner {
             (result, _) => result,
         };
         let error = result.as_ref().err().filter(|error| is_application_bug(error)).cloned();
-        transaction.commit_call(origin, result);
+        transaction.commit_call(call.as_origin(), result);
         Ok(error)
     }
 

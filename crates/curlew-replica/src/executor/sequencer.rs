@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
-use curlew_state::{Admission, CallOrigin, Overlay, Speculation, SpeculationError};
+use curlew_state::{Admission, CallOriginOf, Overlay, Speculation, SpeculationError};
 use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_PENDING_MUTATIONS};
 use curlew_types::{CallError, ErrorOutcome, SystemCode};
 
@@ -92,10 +92,9 @@ impl Sequencer {
 
     /// Takes the turn of the scheduled entry `id`, and returns whether it ran on this thread.
     pub fn take_turn(&mut self, step: &mut Step<'_>, id: EntryId, turn: Turn<'_>) -> bool {
-        let origin = self.table[id].get_call().map(|received| received.mutation.to_origin());
-        let is_admitted = match &origin {
-            Some(origin) => self.admit_call(step, id, origin),
-            None => self.admit_task(&step.pipeline.overlay, id, turn),
+        let is_admitted = match self.table[id].work {
+            Work::Call(_) => self.admit_call(step, id),
+            Work::Task(_) => self.admit_task(&step.pipeline.overlay, id, turn),
         };
         if !is_admitted {
             return false;
@@ -105,14 +104,12 @@ impl Sequencer {
             _ if self.blamed_work.contains(|| self.table[id].work_id) => {
                 Some(self.commit_failure(&mut step.pipeline.overlay, id, CallError::from_node_crash()))
             }
-            Turn::First(Some(result)) if self.commit_offer(step, id, origin.as_ref(), result) => {
-                Some(Verdict::Recorded(None))
-            }
-            Turn::Finished(run) => Some(self.use_slow_result(step, run, origin.as_ref())),
+            Turn::First(Some(result)) if self.commit_offer(step, id, result) => Some(Verdict::Recorded(None)),
+            Turn::Finished(run) => Some(self.use_slow_result(step, run)),
             _ => self.predict_deferral(step, id, turn).map(Verdict::Deferred),
         };
         let has_run = verdict.is_none();
-        let verdict = verdict.unwrap_or_else(|| self.run_entry(step, id, origin, turn));
+        let verdict = verdict.unwrap_or_else(|| self.run_entry(step, id, turn));
         let has_record = step.pipeline.overlay.last_seq() > last_seq;
         if has_record {
             self.measure_record(step, id, turn);
@@ -135,7 +132,7 @@ impl Sequencer {
     pub fn must_wait_for_previous(&self, overlay: &mut Overlay, id: EntryId, time_ms: u64) -> bool {
         self.table[id].get_call().is_some_and(|received| {
             let call = &*received.mutation;
-            self.decide_admission(overlay, call, &call.to_origin(), time_ms) == Admission::WaitForPrevious
+            self.decide_admission(overlay, call, &call.as_origin(), time_ms) == Admission::WaitForPrevious
         })
     }
 
@@ -143,7 +140,7 @@ impl Sequencer {
         &self,
         overlay: &mut Overlay,
         call: &Mutation,
-        origin: &CallOrigin,
+        origin: &CallOriginOf<&str>,
         time_ms: u64,
     ) -> Admission {
         if call.epoch != overlay.base().epoch() {
@@ -162,9 +159,10 @@ impl Sequencer {
     }
 
     /// Returns whether the call may add its record now. Otherwise its turn has ended.
-    fn admit_call(&mut self, step: &mut Step<'_>, id: EntryId, origin: &CallOrigin) -> bool {
+    fn admit_call(&mut self, step: &mut Step<'_>, id: EntryId) -> bool {
         let (Pipeline { overlay, answers, .. }, entry) = (&mut *step.pipeline, &self.table[id]);
-        let received = entry.get_call().expect("only a call has an origin");
+        let received = entry.get_call().expect("the entry is a call's");
+        let origin = &received.mutation.as_origin();
         let admission = self.decide_admission(overlay, &received.mutation, origin, entry.inputs.time_ms);
         if matches!(admission, Admission::AlreadyExecuted | Admission::Expired)
             || overlay.is_staged_call(origin)
@@ -235,20 +233,13 @@ impl Sequencer {
     }
 
     /// Runs the entry on this thread.
-    fn run_entry(
-        &mut self,
-        step: &mut Step<'_>,
-        id: EntryId,
-        origin: Option<CallOrigin>,
-        turn: Turn<'_>,
-    ) -> Verdict {
+    fn run_entry(&mut self, step: &mut Step<'_>, id: EntryId, turn: Turn<'_>) -> Verdict {
         let (time_limit, entry, overlay) =
             (self.get_time_limit(step.now, id, turn), &self.table[id], &mut step.pipeline.overlay);
         self.runner.reservation = self.slow_runs.get_reservation().filter(|_| time_limit.is_some()).cloned();
         let ending = entry.work_id.run_work(|| match &entry.work {
             Work::Call(received) => {
-                let origin = origin.expect("a call has an origin");
-                self.runner.run_call(overlay, entry.inputs, &received.mutation, origin, time_limit)
+                self.runner.run_call(overlay, entry.inputs, &received.mutation, time_limit)
             }
             Work::Task(selected) => {
                 let task = overlay.read_task_at(&selected.position).expect("an admitted task is stored");
@@ -280,28 +271,22 @@ impl Sequencer {
         &self,
         overlay: &mut Overlay,
         id: EntryId,
-        origin: Option<&CallOrigin>,
         speculation: &Speculation,
     ) -> Result<(), SpeculationError> {
         if self.slow_runs.get_reservation().is_some_and(|reservation| speculation.has_written_to(reservation))
         {
             return Err(SpeculationError::Conflict);
         }
-        overlay.commit_late_speculation(speculation, origin, self.table[id].inputs.time_ms)
+        let origin = self.table[id].get_call().map(|received| received.mutation.as_origin());
+        overlay.commit_late_speculation(speculation, origin.as_ref(), self.table[id].inputs.time_ms)
     }
 
     /// Commits the `result` of a window job if it is valid, and returns whether it did.
-    fn commit_offer(
-        &mut self,
-        step: &mut Step<'_>,
-        id: EntryId,
-        origin: Option<&CallOrigin>,
-        result: &Option<Speculation>,
-    ) -> bool {
+    fn commit_offer(&mut self, step: &mut Step<'_>, id: EntryId, result: &Option<Speculation>) -> bool {
         let (overlay, entry) = (&mut step.pipeline.overlay, &self.table[id]);
         let speculation = result.as_ref().filter(|_| entry.inputs.time_ms >= overlay.time_ms());
-        let is_valid = speculation
-            .is_some_and(|speculation| self.commit_speculation(overlay, id, origin, speculation).is_ok());
+        let is_valid =
+            speculation.is_some_and(|speculation| self.commit_speculation(overlay, id, speculation).is_ok());
         *if is_valid { &mut self.counts.valid_count } else { &mut self.counts.repeated_count } += 1;
         self.profiles
             .get_mut(entry.profile.expect("only work with a profile is offered"))
@@ -310,17 +295,12 @@ impl Sequencer {
     }
 
     /// Commits the result of `run` or returns its refusal, or else prepares the entry's next run.
-    fn use_slow_result(
-        &mut self,
-        step: &mut Step<'_>,
-        run: &FinishedRun,
-        origin: Option<&CallOrigin>,
-    ) -> Verdict {
+    fn use_slow_result(&mut self, step: &mut Step<'_>, run: &FinishedRun) -> Verdict {
         let (overlay, result) = (&mut step.pipeline.overlay, &*run.result);
         let is_slow = self
             .get_time_limit(step.now, run.entry, Turn::Finished(run))
             .is_none_or(|limit| run.duration >= limit);
-        let (last_seq, verdict) = (overlay.last_seq(), self.commit_slow_result(overlay, run, origin));
+        let (last_seq, verdict) = (overlay.last_seq(), self.commit_slow_result(overlay, run));
         let entry = &mut self.table[run.entry];
         let profile = self.profiles.get_mut(entry.profile.expect("only work with a profile is slow"));
         let (reruns, time_ms) = (entry.reruns.get_or_insert_default(), entry.inputs.time_ms);
@@ -354,13 +334,9 @@ impl Sequencer {
         })
     }
 
-    fn commit_slow_result(
-        &self,
-        overlay: &mut Overlay,
-        run: &FinishedRun,
-        origin: Option<&CallOrigin>,
-    ) -> Result<Verdict, RerunCause> {
+    fn commit_slow_result(&self, overlay: &mut Overlay, run: &FinishedRun) -> Result<Verdict, RerunCause> {
         let (id, result) = (run.entry, &*run.result);
+        let is_call = self.table[id].get_call().is_some();
         match &self.table[id].work {
             Work::Call(received) => {
                 if let Err(refusal) = received.mutation.check_caller(overlay) {
@@ -385,19 +361,16 @@ impl Sequencer {
             // A refusal has no effects, and held on a version that followed the call's arrival and its predecessors.
             (Err(Unrecorded::Refused(error)), _) => Ok(Verdict::Refused(error)),
             // Running it again would take the whole limit again.
-            (Err(Unrecorded::Overdue(error)), _)
-                if error.outcome == ErrorOutcome::NotExecuted && origin.is_some() =>
-            {
+            (Err(Unrecorded::Overdue(error)), _) if error.outcome == ErrorOutcome::NotExecuted && is_call => {
                 Ok(Verdict::Refused(error))
             }
             (Err(Unrecorded::Overdue(error)), _) => Ok(self.commit_failure(overlay, id, error)),
             (Err(Unrecorded::Reserved), _) | (Ok(_), None) => Err(RerunCause::Conflict),
-            (Ok(error), Some(speculation)) => match self.commit_speculation(overlay, id, origin, speculation)
-            {
+            (Ok(error), Some(speculation)) => match self.commit_speculation(overlay, id, speculation) {
                 Ok(()) => Ok(Verdict::Recorded(error)),
                 Err(SpeculationError::Conflict) => Err(RerunCause::Conflict),
                 Err(SpeculationError::MissedTime) => Err(RerunCause::MissedTime),
-                Err(SpeculationError::Limit(error)) if origin.is_none() => Ok(Verdict::Refused(error)),
+                Err(SpeculationError::Limit(error)) if !is_call => Ok(Verdict::Refused(error)),
                 Err(SpeculationError::Limit(error)) => Ok(self.commit_failure(overlay, id, error)),
             },
         }
@@ -408,7 +381,7 @@ impl Sequencer {
         let time_ms = self.table[id].inputs.time_ms;
         match &self.table[id].work {
             Work::Call(received) => {
-                overlay.begin(time_ms).commit_call(received.mutation.to_origin(), Err(error.clone()))
+                overlay.begin(time_ms).commit_call(received.mutation.as_origin(), Err(error.clone()))
             }
             Work::Task(selected) => {
                 let task = overlay.read_task_at(&selected.position).expect("an admitted task is stored");
@@ -492,7 +465,7 @@ impl Sequencer {
     pub fn decide_refusals(&mut self, now: Duration, Pipeline { overlay, answers, .. }: &mut Pipeline) {
         for id in self.table.list_refusals() {
             let received = self.table[id].get_call().expect("only a call is refused");
-            if overlay.admit_call(&received.mutation.to_origin(), overlay.time_ms())
+            if overlay.admit_call(&received.mutation.as_origin(), overlay.time_ms())
                 == Admission::AlreadyExecuted
             {
                 answers.add_decision(overlay, self.table.take_refusal(id).0, None);

@@ -195,7 +195,7 @@ impl SlowRuns {
         let entry = &mut table[id];
         let (is_obsolete, start_ms, recurrence_ms) = match &entry.work {
             Work::Call(received) => {
-                let admission = overlay.admit_call(&received.mutation.to_origin(), time_ms);
+                let admission = overlay.admit_call(&received.mutation.as_origin(), time_ms);
                 (matches!(admission, Admission::AlreadyExecuted | Admission::Expired), time_ms, None)
             }
             // The estimate of cluster time may have moved back since the task was due.

@@ -226,7 +226,7 @@ impl SpeculationWorker {
         let (mut ending, mut task) = (Ok(None), None);
         let execute = |overlay: &mut Overlay| match work {
             SharedWork::Call(call) => {
-                ending = self.runner.run_call(overlay, *inputs, call, call.to_origin(), Some(time_limit));
+                ending = self.runner.run_call(overlay, *inputs, call, Some(time_limit));
             }
             SharedWork::Task(position) => {
                 task = overlay.read_task_at(position);

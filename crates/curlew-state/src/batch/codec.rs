@@ -11,7 +11,7 @@ use serde_bytes::Bytes;
 
 use super::{BatchError, BatchId, FORMAT_VERSION, HEADER_BYTES};
 use crate::encoding::append_encoded;
-use crate::record::{Effect, Origin, OriginOf};
+use crate::record::{Effect, OriginOf, Text};
 use crate::tasks::{TaskKeyOf, TaskOf};
 
 /// The first byte of an encoded [`Effect::WriteTask`].
@@ -168,7 +168,12 @@ impl EffectBuffer {
     }
 
     /// Appends the encoding of the record with these effects to `output`, from its origin on.
-    pub(crate) fn append_record_body(&self, origin: &Origin, result: &CallResult, output: &mut Vec<u8>) {
+    pub(crate) fn append_record_body(
+        &self,
+        origin: &OriginOf<impl Text>,
+        result: &CallResult,
+        output: &mut Vec<u8>,
+    ) {
         // Postcard encodes a struct as its fields, and a list as its length and its elements.
         append_encoded(output, &(origin, result, self.effect_count));
         let returned_row = result.as_ref().ok().and_then(|value| value.0.get(SHAPE_HEADER_BYTES..));

@@ -12,7 +12,7 @@ use super::backfill::{BackfillJob, BackfillState, read_progress};
 use super::task_backfill::count_staged_growth;
 use super::{STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, read_bundle_text, refuse_deploy};
 use crate::encoding::encode_value;
-use crate::{Admission, CallOrigin, Effect, Origin, Overlay};
+use crate::{Admission, CallOrigin, CallOriginOf, Effect, Origin, Overlay, Text};
 
 /// A backfill counts as alone once no other record has been executed for this long.
 const IDLE_AFTER_MS: u64 = 1_000;
@@ -93,10 +93,11 @@ pub(crate) struct BackfillPace {
 
 impl Overlay {
     /// Returns whether `call` started the deploy in progress. It must not run again.
-    pub fn is_staged_call(&self, call: &CallOrigin) -> bool {
+    pub fn is_staged_call(&self, call: &CallOriginOf<impl Text>) -> bool {
         let staged = self.base().get_staged_deploy();
-        staged
-            .is_some_and(|staged| staged.call.subject == call.subject && staged.call.call_id == call.call_id)
+        staged.is_some_and(|staged| {
+            staged.call.subject.as_deref() == call.subject.as_deref() && staged.call.call_id == call.call_id
+        })
     }
 
     /// Adds the next record of the deploy in progress, if one is due. The leader calls it before each

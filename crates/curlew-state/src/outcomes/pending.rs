@@ -12,7 +12,7 @@ use super::{
     split_value, used_keys,
 };
 use crate::store::{OUTCOMES_TREE, ReadStore, hash_key};
-use crate::{CallOrigin, Overlay, Version};
+use crate::{CallOriginOf, Overlay, Text, Version};
 
 /// With a thousand records between a search and its use, about 6% of the searches are repeated needlessly.
 const ROOT_SLOT_COUNT: usize = 1 << 14;
@@ -136,7 +136,7 @@ impl Version {
 
 impl Overlay {
     /// Decides whether `call` may run at `time_ms`, or at the last record's time if that is later.
-    pub fn admit_call(&self, call: &CallOrigin, time_ms: u64) -> Admission {
+    pub fn admit_call(&self, call: &CallOriginOf<impl Text>, time_ms: u64) -> Admission {
         let root_key = build_root_key(call.subject.as_deref(), &call.call_id);
         let root =
             self.roots.find_root(self.base(), hash_key(OUTCOMES_TREE, &root_key), &root_key, &call.call_id);
@@ -146,7 +146,7 @@ impl Overlay {
     /// Like [`Overlay::admit_call`]. `prepared` is for the same call, from any committed version.
     pub fn admit_prepared_call(
         &mut self,
-        call: &CallOrigin,
+        call: &CallOriginOf<impl Text>,
         prepared: Option<&PreparedAdmission>,
         time_ms: u64,
     ) -> Admission {
@@ -171,7 +171,7 @@ impl Overlay {
     #[inline]
     fn admit_with_root(
         &self,
-        call: &CallOrigin,
+        call: &CallOriginOf<impl Text>,
         root_key: &[u8],
         root: Option<Root>,
         time_ms: u64,
@@ -204,7 +204,7 @@ impl Overlay {
     }
 
     /// Notes that the open record, which is `seq`, answers `call`.
-    pub(crate) fn store_pending_outcome(&mut self, call: &CallOrigin, seq: Seq) {
+    pub(crate) fn store_pending_outcome(&mut self, call: &CallOriginOf<impl Text>, seq: Seq) {
         let (time_ms, base, roots) = (self.time_ms(), self.store.base(), &mut self.roots);
         let key_start = roots.keys.len();
         let create_filler = || PendingRoot {

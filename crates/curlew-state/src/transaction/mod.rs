@@ -30,11 +30,12 @@ pub use tasks::ScheduleOptions;
 pub use tracking::MissingTarget;
 use usage::{Resource, Usage};
 
+use crate::record::OriginOf;
 use crate::size_limit::is_exempt_command;
 use crate::speculation::LimitInputs;
 use crate::store::{PastState, ReadStore, StoreCursor, TreeId};
 use crate::{
-    Bundle, CallOrigin, LocalCatalog, Origin, Overlay, ReadSet, ReadTracker, TaskOccurrence, Version,
+    Bundle, CallOriginOf, LocalCatalog, Overlay, ReadSet, ReadTracker, TaskOccurrence, Text, Version,
 };
 
 /// A procedure's access to the state: read-only on a [`Version`], or writable on an [`Overlay`].
@@ -241,9 +242,9 @@ impl<'a> Transaction<'a> {
     ///
     /// # Panics
     /// If the transaction is not from [`Overlay::begin`].
-    pub fn commit_call(self, call: CallOrigin, result: CallResult) -> Seq {
+    pub fn commit_call(self, call: CallOriginOf<impl Text>, result: CallResult) -> Seq {
         assert!(self.occurrence.is_none(), "a task's transaction must end with commit_task");
-        self.commit(Origin::Call(call), result)
+        self.commit(OriginOf::Call(call), result)
     }
 
     /// Adds the record of the task's attempt. If the result is an error, the record holds only the
@@ -252,18 +253,18 @@ impl<'a> Transaction<'a> {
     ///
     /// # Panics
     /// If the transaction is not from [`Overlay::begin_task`].
-    pub fn commit_task(mut self, result: CallResult) -> Seq {
-        let occurrence = self.occurrence.take().expect("only a task's transaction ends with commit_task");
-        self.commit(Origin::Task(occurrence), result)
+    pub fn commit_task(self, result: CallResult) -> Seq {
+        let occurrence = self.occurrence.clone().expect("only a task's transaction ends with commit_task");
+        self.commit(OriginOf::Task(occurrence), result)
     }
 
-    fn commit(mut self, origin: Origin, result: CallResult) -> Seq {
+    fn commit(mut self, origin: OriginOf<impl Text>, result: CallResult) -> Seq {
         let mut result = self.check_result(result);
         if self.has_tracked_rows() {
             result = result.and_then(|value| self.take_checked_rows().map(|_| value));
         }
         // The leader's own callers read the results of built-in procedures, and restore no names.
-        if let (Origin::Call(call), Ok(value)) = (&origin, &mut result)
+        if let (OriginOf::Call(call), Ok(value)) = (&origin, &mut result)
             && !call.procedure.starts_with(RESERVED_PREFIX)
             && let packed = self.catalog.shapes().pack_value(&value.0, &mut self.buffers.packed)
             && packed.len() < value.0.len()
@@ -277,16 +278,18 @@ impl<'a> Transaction<'a> {
             if result.is_ok() && !overlay.has_capacity_for_record(overlay.growth_bytes, self.revocation_bytes)
             {
                 match &origin {
-                    Origin::Call(call) if self.is_admin && is_exempt_command(call) => {}
-                    Origin::Task(_) => return overlay.last_seq(),
+                    OriginOf::Call(call) if self.is_admin && is_exempt_command(call) => {}
+                    OriginOf::Task(_) => return overlay.last_seq(),
                     _ => result = Err(overlay.size_limit.create_error()),
                 }
             }
-            result = overlay.base().check_result_budget(&origin, &result, self.is_admin).and(result);
+            if let OriginOf::Call(call) = &origin {
+                result = overlay.base().check_result_budget(call, &result, self.is_admin).and(result);
+            }
         }
         if let Err(error) = &result {
             overlay.roll_back();
-            if let Origin::Task(occurrence) = &origin {
+            if let Some(occurrence) = &self.occurrence {
                 tasks::record_failure(overlay, occurrence, error, self.time_ms);
             }
         }

@@ -9,8 +9,9 @@ use super::Transaction;
 use super::actions::record_entry_write;
 use crate::builtin_tables::{BuiltinTable, build_subject_key};
 use crate::encoding::{build_numbered_key, decode_value, encode_value, split_numbered_key};
+use crate::record::OriginOf;
 use crate::store::ReadStore;
-use crate::{CallOrigin, Origin, Overlay, Version};
+use crate::{CallOriginOf, Overlay, Text, Version};
 
 /// The ended windows that one record removes.
 const MAX_EXPIRED_WINDOWS_PER_RECORD: usize = 256;
@@ -40,9 +41,14 @@ fn list_ended_windows(store: &impl ReadStore, time_ms: u64, max_count: usize) ->
 
 /// Counts the call of the open record at `time_ms`, if its procedure has a rate limit.
 #[inline]
-pub(super) fn count_call(overlay: &mut Overlay, catalog: &Catalog, origin: &Origin, time_ms: u64) {
+pub(super) fn count_call(
+    overlay: &mut Overlay,
+    catalog: &Catalog,
+    origin: &OriginOf<impl Text>,
+    time_ms: u64,
+) {
     if catalog.has_integrations()
-        && let Origin::Call(CallOrigin { subject: Some(subject), procedure, .. }) = origin
+        && let OriginOf::Call(CallOriginOf { subject: Some(subject), procedure, .. }) = origin
         && let Some(limit) = catalog.get_rate_limit(procedure)
     {
         increment_count(overlay, &build_subject_key(procedure, subject), limit, time_ms);
