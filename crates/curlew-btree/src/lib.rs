@@ -48,7 +48,7 @@ pub use forest::{Forest, Snapshot};
 pub use loader::{ForestLoader, LoadError};
 pub use mapping::supply_tree_memory;
 pub use memory::{MemoryConfig, MemoryUsage};
-pub use node::prefetch_value;
+pub use node::{prefetch_spare_capacity, prefetch_value};
 pub use prefetch::FoundValues;
 pub use region::{BufferWriter, SharedBuffer};
 pub use view::{TreeId, TreeView};

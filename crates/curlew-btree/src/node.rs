@@ -213,6 +213,17 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
     }
 }
 
+/// Takes the cache lines that later appends to `items` will write, after `added_count` items were appended. A store that
+/// misses the cache delays every later store.
+#[inline]
+pub fn prefetch_spare_capacity<T>(items: &Vec<T>, added_count: usize) {
+    const LEAD_BYTES: usize = 1 << 10;
+    let end = size_of_val(items.as_slice()) + LEAD_BYTES;
+    let start = end - LEAD_BYTES.min(added_count * size_of::<T>());
+    let pointer = NodePointer(NonNull::from(items.as_slice()).cast());
+    pointer.prefetch_for_write(start..end.min(items.capacity() * size_of::<T>()));
+}
+
 /// A value as a node holds it: the value itself, or an encoded pointer to a blob, a cell or a child.
 #[derive(Clone, Copy)]
 pub(crate) struct StoredValue<'a> {

@@ -112,6 +112,15 @@ fn append_root_key(output: &mut impl ByteBuffer, subject: Option<&str>, call_id:
     }
 }
 
+/// Returns whether `call_id` is a session's, and `root_key` is the key of that session of `subject`.
+#[inline]
+fn is_session_key(root_key: &[u8], subject: Option<&str>, call_id: &CallId) -> bool {
+    let CallId::Session { session, .. } = call_id else { return false };
+    postcard::take_from_bytes::<(u8, Option<&[u8]>)>(root_key).is_ok_and(|(prefix, rest)| {
+        prefix == (SESSION_KIND, subject.map(str::as_bytes)) && rest == session.0.to_be_bytes()
+    })
+}
+
 fn build_spilled_key(session_key: &[u8], number: u64) -> Key {
     let mut key = Key::from_slice(session_key);
     key.extend_from_slice(&number.to_be_bytes());

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use curlew_btree::prefetch_spare_capacity;
 use curlew_state::Overlay;
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, Seq, Term};
@@ -41,6 +42,7 @@ impl Answers {
     /// Notes that the overlay's last record is that of `received`.
     pub fn add_executed(&mut self, overlay: &Overlay, received: ReceivedMutation) {
         self.executed.push(ExecutedMutation(overlay.last_seq(), received));
+        prefetch_spare_capacity(&self.executed, 1);
     }
 
     /// Notes that `received` is to get `refusal`, or without one what the overlay says of it.
@@ -59,7 +61,7 @@ impl Answers {
             if let Some(now) = outbox.read_clock() {
                 self.executed.iter_mut().for_each(|executed| executed.1.address.record_proposal(now));
             }
-            let capacity = self.executed.len();
+            let capacity = self.executed.len() * 3 / 2;
             let executed = std::mem::replace(&mut self.executed, Vec::with_capacity(capacity));
             outbox.push(Output::Router(RouterInput::Executed(executed)));
         }

@@ -17,6 +17,7 @@ mod reruns;
 mod runner;
 mod scheduler;
 mod sequencer;
+mod slots;
 mod slow_runs;
 mod table;
 mod task_queue;
@@ -309,9 +310,7 @@ impl StateMachine for Executor {
                 self.expire_work(now.monotonic, outbox);
             }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
-            ExecutorInput::Calls(calls) => {
-                calls.into_iter().for_each(|call| self.scheduler.sequencer.table.insert_call(call, outbox))
-            }
+            ExecutorInput::Calls(calls) => self.scheduler.sequencer.table.insert_calls(calls, outbox),
             ExecutorInput::SlowCallFinished(result) => {
                 let sequencer = &mut self.scheduler.sequencer;
                 sequencer.slow_runs.finish_run(now.monotonic, result, &mut sequencer.table)

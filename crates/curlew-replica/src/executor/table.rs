@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_btree::prefetch_value;
 use curlew_protocol::link::LinkResponse;
 use curlew_queue::{Caller, FAIRNESS_DELAY, FairQueue, FlowIds, FlowItem};
 use curlew_types::limits::{
@@ -15,12 +16,12 @@ use curlew_types::limits::{
 };
 use curlew_types::{CallError, CallId, Payload, SessionId, SystemCode};
 use hashbrown::HashMap;
-use slab::Slab;
 
 use super::blame::WorkId;
 use super::profiles::ProfileId;
 use super::reruns::Reruns;
 use super::runner::Inputs;
+use super::slots::Slots;
 use super::task_selector::SelectedTask;
 use crate::mutation::LanePosition;
 use crate::{Mutation, Outbox, ReceivedMutation};
@@ -147,7 +148,7 @@ type SessionKey = (SessionId, Option<Arc<str>>);
 pub(super) struct CallTable {
     /// The limit on the calls that wait for the executor, and again on the held ones.
     max_count: usize,
-    entries: Slab<Entry>,
+    entries: Slots<Entry>,
     /// The last entry of each lane. Never iterated, so its order cannot affect behaviour.
     lane_ends: HashMap<u64, EntryId>,
     /// By [`Resource`].
@@ -180,7 +181,7 @@ impl CallTable {
     pub fn new(max_count: usize) -> Self {
         Self {
             max_count,
-            entries: Slab::new(),
+            entries: Slots::new(),
             lane_ends: HashMap::new(),
             queues: Default::default(),
             held_count: 0,
@@ -190,8 +191,26 @@ impl CallTable {
         }
     }
 
-    /// Queues `received` for the executor, or refuses it.
-    pub fn insert_call(&mut self, received: ReceivedMutation, outbox: &mut Outbox) {
+    /// Starts to load the entry `id` into the cache.
+    pub fn prefetch_entry(&self, id: EntryId) {
+        self.entries.prefetch_slot(id.0 as usize);
+    }
+
+    /// Queues each of `calls` for the executor, or refuses it.
+    pub fn insert_calls(&mut self, calls: Vec<ReceivedMutation>, outbox: &mut Outbox) {
+        let mut calls = calls.into_iter();
+        while let Some(received) = calls.next() {
+            calls.as_slice().get(5).inspect(|later| prefetch_value(*later));
+            if let Some(later) = calls.as_slice().get(1)
+                && let Some(lane_end) = self.lane_ends.get(&later.summary.position.lane_hash)
+            {
+                self.prefetch_entry(*lane_end);
+            }
+            self.insert_call(received, outbox);
+        }
+    }
+
+    fn insert_call(&mut self, received: ReceivedMutation, outbox: &mut Outbox) {
         let summary = received.summary;
         let id = self.insert_entry(Work::Call(received), summary.work_id, summary.flow_ids, summary.position);
         let earlier = self
@@ -221,7 +240,7 @@ impl CallTable {
         flow_ids: FlowIds,
         position: LanePosition,
     ) -> EntryId {
-        let id = EntryId(self.entries.vacant_key() as u32);
+        let id = EntryId(self.entries.get_vacant_index() as u32);
         let lane_end = self.lane_ends.insert(position.lane_hash, id);
         let later_ids =
             self.list_backwards(lane_end).take_while(|other| self[*other].position.number > position.number);
@@ -345,9 +364,11 @@ impl CallTable {
     }
 
     /// Schedules the entry that gets `resource` next, and notes the delay that a call's reply is to report.
+    #[inline]
     pub fn pop_entry(&mut self, now: Duration, resource: Resource) -> Option<EntryId> {
-        let queue = &mut self.queues[resource as usize];
+        let queue = Some(&mut self.queues[resource as usize]).filter(|queue| !queue.is_empty())?;
         let ticket = queue.pop()?;
+        queue.peek().inspect(|next| self.entries.prefetch_slot(next.id.0 as usize));
         let entry = &mut self.entries[ticket.id.0 as usize];
         entry.state = State::Scheduled;
         if let Work::Call(received) = &mut entry.work {

@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_btree::prefetch_value;
+use curlew_btree::{prefetch_spare_capacity, prefetch_value};
 use curlew_state::{SerialCounts, Speculation};
 use curlew_types::Seq;
 
 use super::pipeline::Step;
 use super::profiles::Profile;
 use super::table::{CallTable, Entry, EntryId};
-use super::worker::{JobHandle, Offer, RunRequest, prefetch_results};
+use super::worker::{JobHandle, RunRequest};
 use crate::Output;
 
 pub(super) const MAX_ITEM_COUNT: usize = 1024;
@@ -94,8 +94,10 @@ pub(super) struct Window {
     /// The predicted serial keys of `items`.
     serial_counts: SerialCounts,
     /// The offers of the next job, and their predicted run time.
-    unsent_offers: VecDeque<Offer>,
+    unsent_offers: Vec<RunRequest>,
     unsent_time: Duration,
+    /// The first of `unsent_offers` that the executor has already reached.
+    taken_unsent_count: usize,
     jobs: VecDeque<JobHandle>,
     /// The jobs that have no offer left. They leave with the next job, so that this thread frees no worker's result.
     passed_jobs: Vec<JobHandle>,
@@ -154,7 +156,8 @@ impl Window {
         if item.is_offered {
             self.unsent_time += item.run_time;
             let prediction = overlay.predict_turn(self.items.len(), &self.serial_counts, &item.serial_counts);
-            self.unsent_offers.push_back(RunRequest::new(entry, entry.inputs, prediction).into());
+            self.unsent_offers.push(RunRequest::new(entry, entry.inputs, prediction));
+            prefetch_spare_capacity(&self.unsent_offers, 1);
         }
         self.run_time += item.run_time;
         item.serial_counts
@@ -167,9 +170,11 @@ impl Window {
         self.items.push_back(item);
         if has_job {
             self.unsent_time = Duration::ZERO;
-            let (offers, passed_jobs) =
-                (self.unsent_offers.drain(..).collect(), std::mem::take(&mut self.passed_jobs));
-            let (handle, job) = JobHandle::new(overlay.base().clone(), offers, passed_jobs);
+            let capacity = self.unsent_offers.len().next_power_of_two();
+            let offers = std::mem::replace(&mut self.unsent_offers, Vec::with_capacity(capacity));
+            let (taken_count, passed_jobs) =
+                (std::mem::take(&mut self.taken_unsent_count), std::mem::take(&mut self.passed_jobs));
+            let (handle, job) = JobHandle::new(overlay.base().clone(), offers, taken_count, passed_jobs);
             self.jobs.push_back(handle);
             step.outbox.push(Output::SpeculationWorker(job));
         }
@@ -190,12 +195,15 @@ impl Window {
             .list_counts()
             .for_each(|(table, count)| self.serial_counts.add_count(table, -count));
         if item.is_offered && self.jobs.is_empty() {
-            self.unsent_offers.pop_front();
+            self.taken_unsent_count += 1;
+            if 2 * self.taken_unsent_count >= self.unsent_offers.len() {
+                self.unsent_offers.drain(..std::mem::take(&mut self.taken_unsent_count));
+            }
             self.unsent_time -= item.run_time;
         }
         self.prefetch_calls(table);
         let result = self.jobs.front().filter(|_| item.is_offered).and_then(JobHandle::take_offer);
-        prefetch_results(self.jobs.iter().flat_map(JobHandle::list_offers));
+        self.jobs.front().inspect(|job| job.prefetch_results());
         Some((item, result))
     }
 
@@ -205,7 +213,8 @@ impl Window {
             let item: &Item = self.items.get(index)?;
             Some((&*table[item.id].get_call()?.mutation, item.is_offered))
         };
-        self.items.get(3).inspect(|item| prefetch_value(&table[item.id]));
+        self.items.get(6).inspect(|item| prefetch_value(*item));
+        self.items.get(3).inspect(|item| table.prefetch_entry(item.id));
         get_call(2).inspect(|(call, _)| prefetch_value(*call));
         get_call(1).inspect(|(call, _)| call.prefetch_names());
         get_call(0).inspect(|(call, is_offered)| call.prefetch_inputs(!is_offered));
@@ -213,7 +222,7 @@ impl Window {
 
     /// Releases the result of the item that was popped last.
     pub fn finish_item(&mut self) {
-        self.passed_jobs.extend(self.jobs.pop_front_if(|job| job.list_offers().is_empty()));
+        self.passed_jobs.extend(self.jobs.pop_front_if(|job| job.is_passed()));
         // They pin their versions, and no job may follow for long.
         if self.jobs.is_empty() {
             self.passed_jobs.clear();

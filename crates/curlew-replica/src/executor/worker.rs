@@ -49,22 +49,14 @@ impl RunRequest {
     }
 }
 
-/// An entry of a window job.
-pub(super) struct Offer {
-    request: RunRequest,
-    /// The worker's result, which is `None` if the executor may not use it.
-    speculation: OnceLock<Option<Speculation>>,
-}
-
-impl From<RunRequest> for Offer {
-    fn from(request: RunRequest) -> Self {
-        Self { request, speculation: OnceLock::new() }
-    }
-}
+/// A worker's result for one offer, which is `None` if the executor may not use it.
+type OfferResult = OnceLock<Option<Speculation>>;
 
 struct WindowJob {
     base: Version,
-    offers: Vec<Offer>,
+    offers: Vec<RunRequest>,
+    /// One for each of `offers`. The worker allocates them, so that the executor writes none of their cache lines.
+    results: OnceLock<Box<[OfferResult]>>,
     /// The offers that the executor has reached.
     taken_count: AtomicUsize,
 }
@@ -131,8 +123,14 @@ impl From<SlowJob> for SpeculationJob {
 pub(super) struct JobHandle(Arc<WindowJob>);
 
 impl JobHandle {
-    pub fn new(base: Version, offers: Vec<Offer>, passed_jobs: Vec<Self>) -> (Self, SpeculationJob) {
-        let job = Arc::new(WindowJob { base, offers, taken_count: AtomicUsize::new(0) });
+    pub fn new(
+        base: Version,
+        offers: Vec<RunRequest>,
+        taken_count: usize,
+        passed_jobs: Vec<Self>,
+    ) -> (Self, SpeculationJob) {
+        let job =
+            Arc::new(WindowJob { base, offers, results: OnceLock::new(), taken_count: taken_count.into() });
         let input = SpeculationJob(JobKind::Window { job: Arc::downgrade(&job), passed_jobs });
         (Self(job), input)
     }
@@ -145,12 +143,22 @@ impl JobHandle {
     pub fn take_offer(&self) -> Option<&Option<Speculation>> {
         let index = self.0.taken_count.load(Ordering::Relaxed);
         self.0.taken_count.store(index + 1, Ordering::Relaxed);
-        self.0.offers[index].speculation.get()
+        self.0.results.get()?[index].get()
     }
 
-    /// Returns the offers that are not yet taken.
-    pub fn list_offers(&self) -> &[Offer] {
-        &self.0.offers[self.0.taken_count.load(Ordering::Relaxed)..]
+    /// Returns whether every offer is taken.
+    pub fn is_passed(&self) -> bool {
+        self.0.taken_count.load(Ordering::Relaxed) == self.0.offers.len()
+    }
+
+    /// Starts to load the next results from the worker's cache: first a result, and two turns later what it points to.
+    pub fn prefetch_results(&self) {
+        let Some(results) = self.0.results.get() else { return };
+        let index = self.0.taken_count.load(Ordering::Relaxed);
+        if let Some(Some(speculation)) = results.get(index).and_then(OnceLock::get) {
+            speculation.prefetch();
+        }
+        results.get(index + 2).inspect(|result| prefetch_value(*result));
     }
 }
 
@@ -158,15 +166,6 @@ impl Drop for JobHandle {
     fn drop(&mut self) {
         self.0.taken_count.store(self.0.offers.len(), Ordering::Relaxed);
     }
-}
-
-/// Starts to load the results of the next `offers` from the workers' caches: first an offer, and a turn later what it
-/// points to.
-pub(super) fn prefetch_results<'a>(mut offers: impl Iterator<Item = &'a Offer>) {
-    if let Some(Some(speculation)) = offers.next().and_then(|offer| offer.speculation.get()) {
-        speculation.prefetch();
-    }
-    offers.next().inspect(|offer| prefetch_value(&offer.speculation));
 }
 
 /// Decides whether a worker's host writes a procedure's line to the log.
@@ -251,8 +250,8 @@ impl SpeculationWorker {
         SlowResult { job_id: id, bundle_hash, speculation, required_time_ms, ending, task, run_time }
     }
 
-    fn run_offer(&mut self, speculator: &mut Speculator, offer: &Offer) -> Option<Speculation> {
-        let (speculation, ending, _) = self.run_request(speculator, &offer.request, MAX_OFFER_TIME);
+    fn run_offer(&mut self, speculator: &mut Speculator, offer: &RunRequest) -> Option<Speculation> {
+        let (speculation, ending, _) = self.run_request(speculator, offer, MAX_OFFER_TIME);
         // A procedure's bug and a task's failure are logged too.
         let is_logged = self.log_gate.has_dropped_line.take() || matches!(ending, Ok(Some(_)));
         speculation.filter(|_| !is_logged)
@@ -279,11 +278,12 @@ impl StateMachine for SpeculationWorker {
         };
         let Some(job) = job.upgrade() else { return };
         let mut speculator = Speculator::new(job.base.clone());
+        let results = job.results.get_or_init(|| job.offers.iter().map(|_| OnceLock::new()).collect());
         for (index, offer) in job.offers.iter().enumerate().rev() {
             if index < job.taken_count.load(Ordering::Relaxed) {
                 return;
             }
-            offer.speculation.get_or_init(|| self.run_offer(&mut speculator, offer));
+            results[index].get_or_init(|| self.run_offer(&mut speculator, offer));
         }
     }
 

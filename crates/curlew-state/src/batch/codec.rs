@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use curlew_btree::prefetch_spare_capacity;
 use curlew_types::{CallResult, ErrorOutcome, ErrorSource, SHAPE_HEADER_BYTES, Seq};
 use serde::Deserialize;
 use serde_bytes::Bytes;
@@ -207,8 +208,10 @@ impl BatchBuilder {
 
     /// Appends a record. `append_body` adds the bytes of [`EffectBuffer::append_record_body`].
     pub(crate) fn push_record(&mut self, seq: Seq, time_ms: u64, append_body: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
         append_encoded(&mut self.bytes, &(seq, time_ms));
         append_body(&mut self.bytes);
+        prefetch_spare_capacity(&self.bytes, self.bytes.len() - start);
     }
 
     pub(crate) fn finish(mut self, id: BatchId, predecessor: BatchId) -> Vec<u8> {

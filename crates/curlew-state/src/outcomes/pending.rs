@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 
+use curlew_btree::prefetch_spare_capacity;
 use curlew_types::{CallId, Epoch, Seq};
 
 use super::{
     Admission, Session, admit_new_call, append_root_key, build_root_key, compute_expiry_ms, find_outcome,
-    split_value, used_keys,
+    is_session_key, split_value, used_keys,
 };
 use crate::store::{OUTCOMES_TREE, ReadStore, hash_key};
 use crate::{CallOriginOf, Overlay, Text, Version};
@@ -214,9 +215,16 @@ impl Overlay {
             key_end: roots.removed_key_bytes + key_start,
         };
         roots.pending.resize_with((seq.0 - roots.applied_seq.0 - 1) as usize, create_filler);
-        append_root_key(&mut roots.keys, call.subject.as_deref(), &call.call_id);
+        let is_admitted_session = is_session_key(&roots.admitted_key, call.subject.as_deref(), &call.call_id);
+        if is_admitted_session {
+            roots.keys.extend_from_slice(&roots.admitted_key);
+        } else {
+            append_root_key(&mut roots.keys, call.subject.as_deref(), &call.call_id);
+        }
+        prefetch_spare_capacity(&roots.keys, roots.keys.len() - key_start);
         let root_key = &roots.keys[key_start..];
-        let admitted = roots.admitted.take().filter(|_| roots.admitted_key == root_key);
+        let admitted =
+            roots.admitted.take().filter(|_| is_admitted_session || roots.admitted_key == root_key);
         let hash = admitted.map_or_else(|| hash_key(OUTCOMES_TREE, root_key), |(hash, _)| hash);
         let mut session = Session::default();
         if let CallId::Session { number, .. } = call.call_id {

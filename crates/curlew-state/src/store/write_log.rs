@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, Hasher};
 use std::sync::LazyLock;
 
-use curlew_btree::{Direction, KeyRange, prefetch_value};
+use curlew_btree::{Direction, KeyRange, prefetch_spare_capacity, prefetch_value};
 use curlew_types::Seq;
 use hashbrown::DefaultHashBuilder;
 use smallvec::SmallVec;
@@ -28,8 +28,29 @@ type WriteIndex = u64;
 /// Precedes every write.
 const NO_WRITE: WriteIndex = 0;
 
-/// Shorter than `Key`, because a map node holds its keys inline.
-type SortedKey = SmallVec<[u8; 32]>;
+/// A key in the order of its bytes. Most comparisons end in `head`, without a call of `memcmp`.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct SortedKey {
+    /// The first 24 bytes, padded with zeros.
+    head: (u64, u64, u64),
+    tail: SmallVec<[u8; 16]>,
+    length: usize,
+}
+
+impl SortedKey {
+    #[inline]
+    fn from_slice(key: &[u8]) -> Self {
+        let read_word = |offset: usize| {
+            let bytes = key.get(offset..).unwrap_or_default();
+            match bytes.first_chunk() {
+                Some(word) => u64::from_be_bytes(*word),
+                None => bytes.iter().rfold(0, |word, byte| word >> 8 | u64::from(*byte) << 56),
+            }
+        };
+        let tail = key.get(24..).map_or_else(SmallVec::new, SmallVec::from_slice);
+        Self { head: (read_word(0), read_word(8), read_word(16)), tail, length: key.len() }
+    }
+}
 
 /// Returns the hash by which every log of this process finds `key`. Its seed is random, so callers cannot choose
 /// keys that share a bucket.
@@ -217,7 +238,8 @@ impl WriteLog {
             }
             sorted
         });
-        let indexes = sorted.range::<[u8], _>(range.to_bounds());
+        let (start, end) = range.to_bounds();
+        let indexes = sorted.range((start.map(SortedKey::from_slice), end.map(SortedKey::from_slice)));
         let mut cursor = PendingCursor { entries, indexes, direction, current: None };
         cursor.advance();
         Some(cursor)
@@ -245,6 +267,7 @@ impl WriteLog {
         });
         entries.bytes.extend_from_slice(key);
         value.inspect(|value| entries.bytes.extend_from_slice(value));
+        prefetch_spare_capacity(&entries.bytes, key.len() + value.map_or(0, <[u8]>::len));
         self.open_write_count += 1;
 
         if self.trees.len() <= tree as usize {
@@ -279,7 +302,7 @@ impl WriteLog {
                 let key = entries.get_write(index).key;
                 match entries.find_latest_index(hash, tree, key) {
                     Some(replaced) => sorted.insert(SortedKey::from_slice(key), replaced),
-                    None => sorted.remove(key),
+                    None => sorted.remove(&SortedKey::from_slice(key)),
                 };
             }
             entries.headers.pop_back();
@@ -304,7 +327,7 @@ impl WriteLog {
             {
                 let Write { hash, key, .. } = entries.get_write(index);
                 if entries.find_latest_index(hash, tree, key) == Some(index) {
-                    sorted.remove(key);
+                    sorted.remove(&SortedKey::from_slice(key));
                 }
             }
         }
@@ -354,6 +377,21 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn sorted_keys_have_the_order_of_their_bytes() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..100_000 {
+            // Mostly zeros, which the padding must not be confused with.
+            let [left, right] = [(); 2].map(|()| {
+                let length = random.random_range(0..48);
+                Vec::from_iter(
+                    (0..length).map(|_| if random.random_ratio(1, 24) { random.random() } else { 0u8 }),
+                )
+            });
+            assert_eq!(SortedKey::from_slice(&left).cmp(&SortedKey::from_slice(&right)), left.cmp(&right));
+        }
+    }
 
     /// Tree 0 is scanned so rarely that it stops being sorted in between.
     #[test]
