@@ -17,8 +17,8 @@ use super::demand::CallerDemand;
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(TARGET_QUEUE_DELAY_MS);
 /// A backlog is a burst until it has lasted this long, and overload afterwards.
 const GRACE: Duration = Duration::from_millis(OVERLOAD_GRACE_MS);
-/// How long a light caller's call may wait beside a flood. A flood's first calls reach the node before there are credits,
-/// and can hold all of them for as long as the node lets a call wait.
+/// How long a light caller's call may wait. A flood's first calls reach the node before there are credits, and can delay
+/// their return for as long as the node lets a call wait. A shard cannot detect that: the flood may use another shard.
 const MAX_LIGHT_WAIT: Duration = Duration::from_millis(MAX_MUTATION_WAIT_MS + OVERLOAD_GRACE_MS);
 /// How often an overloaded queue refuses the calls that have waited for longer than `TARGET_DELAY`.
 const SHED_INTERVAL: Duration = Duration::from_millis(5);
@@ -69,8 +69,6 @@ pub(super) struct CreditWindow {
     demand: CallerDemand,
     /// The value of `backlog_since` when `MAX_TOTAL_PIPELINED_COUNT` was last passed.
     shared_overload_since: Option<Duration>,
-    /// When a heavy caller last had a waiting call, or the node had over twice the credits.
-    flooded_at: Option<Duration>,
 }
 
 impl CreditWindow {
@@ -89,7 +87,6 @@ impl CreditWindow {
             next_halving_at: now,
             demand: CallerDemand::new(now),
             shared_overload_since: None,
-            flooded_at: None,
         }
     }
 
@@ -219,13 +216,9 @@ impl CreditWindow {
         let pipelining_callers = self.find_pipelining_callers(is_waiting);
         let is_light =
             |caller: &Caller| self.demand.is_light(caller) || pipelining_callers.contains_key(caller);
-        let mut is_flooded = is_overdrawn;
-        self.waiting.visit_items(|call| is_flooded = is_flooded || !is_light(&call.caller));
-        self.flooded_at = is_flooded.then_some(now).or(self.flooded_at.filter(|&at| now < at + GRACE));
-        let light_timeout = if self.flooded_at.is_some() { MAX_LIGHT_WAIT } else { GRACE };
         let excess = self.waiting.take_expired(|call| {
             now >= call.queued_at + timeout
-                && (now >= call.queued_at + light_timeout || !is_light(&call.caller))
+                && (now >= call.queued_at + MAX_LIGHT_WAIT || !is_light(&call.caller))
         });
         if !excess.is_empty() {
             (self.congested_at, self.refused_at) = (now, Some(now));
@@ -439,11 +432,31 @@ mod tests {
         assert_eq!(window.take_excess(MAX_LIGHT_WAIT, |_| true), [1]);
     }
 
+    /// The flood has stopped sending, or uses another shard, so this window has no heavy caller and is not overdrawn.
     #[test]
-    fn equal_callers_without_a_flood_wait_only_for_the_grace_period() {
-        let mut window = CreditWindow::new(Duration::ZERO, 1);
-        (1..=60).for_each(|id| window.push_call(Duration::ZERO, id, Some(id.to_string().into())));
-        assert_eq!(window.take_excess(GRACE, |_| true).len(), 60);
+    fn a_flood_that_is_only_at_the_node_refuses_no_call_of_other_callers() {
+        let mut window = CreditWindow::new(Duration::ZERO, 40);
+        (1..=6).for_each(|id| window.push_call(Duration::ZERO, id, Some("light".into())));
+        for elapsed_ms in 0..=MAX_MUTATION_WAIT_MS {
+            assert_eq!(window.pop_call(), None);
+            let refused = window.take_excess(Duration::from_millis(elapsed_ms), |_| true);
+            assert!(refused.is_empty(), "{refused:?} at {elapsed_ms} ms");
+        }
+        window.return_credit();
+        assert_eq!(window.pop_call(), Some(1));
+    }
+
+    #[test]
+    fn equal_callers_are_an_overload_once_their_calls_exceed_the_pipelining_limit() {
+        let limit = MAX_TOTAL_PIPELINED_COUNT;
+        for (caller_count, timeout) in [(limit, MAX_LIGHT_WAIT), (limit + 1, GRACE)] {
+            let mut window = CreditWindow::new(Duration::ZERO, 1);
+            for id in 0..caller_count as u64 {
+                window.push_call(Duration::ZERO, id, Some(id.to_string().into()));
+            }
+            assert!(window.take_excess(timeout - SHED_INTERVAL, |_| true).is_empty());
+            assert_eq!(window.take_excess(timeout, |_| true).len(), caller_count);
+        }
     }
 
     #[test]
@@ -452,7 +465,7 @@ mod tests {
         window.take_credit();
         window.push_call(Duration::ZERO, 0, Some("other".into()));
         (1..=20).for_each(|id| window.push_call(GRACE / 2, id, Some("light".into())));
-        assert_eq!(window.take_excess(GRACE, |id| id == 0 || id > 14), [0]);
+        assert!(window.take_excess(GRACE, |id| id == 0 || id > 14).is_empty());
         assert_eq!(window.take_excess(GRACE + SHED_INTERVAL, |_| true).len(), 20);
     }
 
