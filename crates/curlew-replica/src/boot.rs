@@ -91,6 +91,6 @@ fn load_latest(
 ) -> Result<Option<(State, AppliedState, CheckpointSummary)>, LoadCheckpointError> {
     let Some(checkpoint) = store.recover()? else { return Ok(None) };
     let summary = summarize_checkpoint(&checkpoint);
-    let (state, applied) = Replacement::Stored(checkpoint, run_parallel).load()?;
+    let (state, applied) = Replacement::from_checkpoint(checkpoint, run_parallel).load()?;
     Ok(Some((state, applied, summary)))
 }

@@ -112,5 +112,7 @@ fn load_checkpoint(
     run_parallel: RunParallel,
 ) -> Result<(State, AppliedState), LoadCheckpointError> {
     let checkpoint = CheckpointStore::new(disk).read_manifest()?;
-    checkpoint.map_or(Replacement::Empty, |checkpoint| Replacement::Stored(checkpoint, run_parallel)).load()
+    checkpoint
+        .map_or(Replacement::Empty, |checkpoint| Replacement::from_checkpoint(checkpoint, run_parallel))
+        .load()
 }

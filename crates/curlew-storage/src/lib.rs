@@ -24,8 +24,8 @@ pub use file_name::{NODE_FILE_PREFIX, check_directory};
 #[cfg(feature = "memory-disk")]
 pub use memory_disk::{DiskImage, MemoryDisk};
 pub use transfer::{
-    ReceiverConfig, ReceiverStep, TransferProgress, TransferReceiver, TransferRequest, TransferResponse,
-    TransferServer,
+    RangeConsumer, ReceiverConfig, ReceiverStep, TransferProgress, TransferReceiver, TransferRequest,
+    TransferResponse, TransferServer,
 };
 pub use wal::{
     DataSummary, LoadLimit, LogEntry, LogPosition, SegmentSpan, Wal, WalBatch, WalConfig, WalContents,

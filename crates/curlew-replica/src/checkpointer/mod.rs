@@ -51,6 +51,8 @@ pub enum CheckpointerInput {
         is_current_superseded: bool,
         /// The peers that can serve one, best first.
         peers: Vec<NodeName>,
+        /// The size of the applied log that the local checkpoint does not cover, before compression.
+        uncovered_log_bytes: u64,
     },
     /// Stops the running fetch.
     CancelFetch,
@@ -131,9 +133,10 @@ impl Checkpointer {
             CheckpointerInput::FailBackups => {
                 self.backups.fail_waiting("it cannot write its log, because its disk is full or stalled")
             }
-            CheckpointerInput::Fetch { min_index, is_current_superseded, peers } => {
-                let fetch =
-                    self.fetch.get_or_insert_with(|| Fetch::new(now, &self.store, min_index, peers.clone()));
+            CheckpointerInput::Fetch { min_index, is_current_superseded, peers, uncovered_log_bytes } => {
+                let fetch = self.fetch.get_or_insert_with(|| {
+                    Fetch::new(now, &self.store, min_index, peers.clone(), uncovered_log_bytes)
+                });
                 fetch.receiver.set_current_superseded(is_current_superseded);
                 fetch.renew_request(now, min_index, peers);
             }
@@ -257,10 +260,9 @@ impl Checkpointer {
         self.write = None;
         self.backups.fail_waiting("it is installing a peer's");
         let fetch = self.fetch.take().filter(|fetch| fetch.has_received(applied));
-        match fetch.map_or(Ok(None), |mut fetch| fetch.receiver.commit()) {
-            Ok(Some(checkpoint)) => {
+        match fetch.map_or(Ok(None), |fetch| fetch.commit_checkpoint(self.run_parallel)) {
+            Ok(Some(replacement)) => {
                 tracing::info!(index = applied.index.0, "installing a checkpoint");
-                let replacement = Replacement::Stored(checkpoint, self.run_parallel);
                 outbox.push(Output::Applier(ApplierInput::ReplaceState(replacement)));
             }
             Err(error) if !error.is_disk_full() => return Err(error),
@@ -321,7 +323,8 @@ impl Checkpointer {
         self.server.expire_pins(now)?;
         self.fetch.take_if(|fetch| fetch.is_obsolete(now));
         let unpin_at = self.server.get_lowest_pinned_index().map(|_| now + PIN_TIMEOUT);
-        let fetch_at = self.fetch.as_mut().map_or(Ok(None), |fetch| fetch.run_step(now, outbox))?;
+        let fetch_at =
+            self.fetch.as_mut().map_or(Ok(None), |fetch| fetch.run_step(now, self.run_parallel, outbox))?;
         let expire_at = self.backups.remove_expired(now);
         Ok([unpin_at, fetch_at, expire_at, self.step_write(now, outbox)?].into_iter().flatten().min())
     }

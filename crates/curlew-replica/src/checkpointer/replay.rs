@@ -10,7 +10,7 @@ use curlew_types::Epoch;
 use curlew_types::parallel::RunParallel;
 
 use super::backup::summarize_version;
-use super::stored::{BackupSource, load_state};
+use super::stored::{BackupSource, CheckpointLoad};
 
 /// The ranges that are compressed and written at once.
 const PARALLEL_RANGE_COUNT: usize = 16;
@@ -28,7 +28,8 @@ pub(super) fn load_backup(
     expected: &BackupSummary,
     run_parallel: RunParallel,
 ) -> Result<State, String> {
-    let mut state = load_state(backup, run_parallel).map_err(|error| error.to_string())?;
+    let mut state =
+        CheckpointLoad::new(backup.clone()).finish(run_parallel).map_err(|error| error.to_string())?;
     let actual = summarize_version(&state.publish(), run_parallel);
     let hash = u128::from_str_radix(&actual.state_hash, 16).expect("a summary's hash is hexadecimal");
     let is_expected = |hash| BackupSummary { state_hash: format!("{hash:032x}"), ..actual } == *expected;

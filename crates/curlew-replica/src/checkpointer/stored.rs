@@ -1,11 +1,12 @@
 //! Converts between the state's trees and a checkpoint's files.
 
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_btree::KeyRange;
 use curlew_consensus::AppliedState;
 use curlew_state::{BackupContents, LoadError, State, StateLoader, Version};
-use curlew_storage::{Checkpoint, CheckpointSource, KeyBounds, StorageError};
+use curlew_storage::{Checkpoint, CheckpointSource, KeyBounds, RangeEntries, StorageError};
 use curlew_types::parallel::RunParallel;
 use parking_lot::Mutex;
 
@@ -51,42 +52,73 @@ pub(crate) fn summarize_checkpoint(checkpoint: &Checkpoint) -> CheckpointSummary
 pub enum Replacement {
     /// The state before the first entry.
     Empty,
-    /// A committed checkpoint, and the threads to load it on.
-    Stored(Checkpoint, RunParallel),
+    /// A committed checkpoint, and the threads to load its remaining ranges on.
+    Stored(Box<CheckpointLoad>, RunParallel),
     /// The state of a committed checkpoint, already in memory.
     Loaded(Box<State>, AppliedState),
 }
 
 impl Replacement {
+    pub(crate) fn from_checkpoint(checkpoint: Checkpoint, run_parallel: RunParallel) -> Self {
+        Self::Stored(Box::new(CheckpointLoad::new(checkpoint)), run_parallel)
+    }
+
     pub(crate) fn load(self) -> Result<(State, AppliedState), LoadCheckpointError> {
         match self {
             Self::Empty => Ok(Default::default()),
-            Self::Stored(checkpoint, run_parallel) => {
-                let applied = decode_metadata(&checkpoint)?;
-                Ok((load_state(&checkpoint, run_parallel)?, applied))
+            Self::Stored(load, run_parallel) => {
+                let applied = decode_metadata(&load.checkpoint)?;
+                Ok((load.finish(run_parallel)?, applied))
             }
             Self::Loaded(state, applied) => Ok((*state, applied)),
         }
     }
 }
 
-pub(super) fn load_state(
-    checkpoint: &Checkpoint,
-    run_parallel: RunParallel,
-) -> Result<State, LoadCheckpointError> {
-    let ranges = &checkpoint.get_manifest().ranges;
-    let (loader, outcome) = (StateLoader::new(), Mutex::new(Ok(())));
-    let load_range = |range_index: usize| -> Result<(), LoadCheckpointError> {
-        Ok(loader.add_run(ranges[range_index].tree, checkpoint.load_range(range_index)?.iter())?)
-    };
-    run_parallel(ranges.len(), &|range_index| {
-        let has_failed = outcome.lock().is_err();
-        if !has_failed && let Err(error) = load_range(range_index) {
-            *outcome.lock() = Err(error);
+/// A state that is built from the ranges of one checkpoint, in any order and on any threads.
+pub struct CheckpointLoad {
+    checkpoint: Checkpoint,
+    loader: StateLoader,
+    /// One for each range of the manifest.
+    is_range_added: Vec<AtomicBool>,
+    outcome: Mutex<Result<(), LoadCheckpointError>>,
+}
+
+impl CheckpointLoad {
+    pub(super) fn new(checkpoint: Checkpoint) -> Self {
+        let is_range_added =
+            checkpoint.get_manifest().ranges.iter().map(|_| AtomicBool::new(false)).collect();
+        Self { checkpoint, loader: StateLoader::new(), is_range_added, outcome: Mutex::new(Ok(())) }
+    }
+
+    pub(super) fn is_of_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        self.checkpoint.get_id() == checkpoint.get_id()
+    }
+
+    /// Adds the range at `range_index`, unless it has been added. [`Self::finish`] reports any error.
+    pub(super) fn add_range(&self, range_index: usize, entries: &RangeEntries) {
+        let tree = self.checkpoint.get_manifest().ranges[range_index].tree;
+        if !self.is_range_added[range_index].swap(true, Ordering::Relaxed)
+            && let Err(error) = self.loader.add_run(tree, entries.iter())
+        {
+            *self.outcome.lock() = Err(error.into());
         }
-    });
-    outcome.into_inner()?;
-    Ok(loader.finish()?)
+    }
+
+    /// Reads the ranges that have not been added from disk, and returns the state.
+    pub(super) fn finish(self, run_parallel: RunParallel) -> Result<State, LoadCheckpointError> {
+        run_parallel(self.is_range_added.len(), &|range_index| {
+            if self.is_range_added[range_index].load(Ordering::Relaxed) || self.outcome.lock().is_err() {
+                return;
+            }
+            match self.checkpoint.load_range(range_index) {
+                Ok(entries) => self.add_range(range_index, &entries),
+                Err(error) => *self.outcome.lock() = Err(error.into()),
+            }
+        });
+        self.outcome.into_inner()?;
+        Ok(self.loader.finish()?)
+    }
 }
 
 /// A pinned version, as the checkpoint writer reads it.

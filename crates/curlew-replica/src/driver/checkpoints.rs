@@ -211,6 +211,7 @@ impl CheckpointScheduler {
                 min_index,
                 is_current_superseded,
                 peers,
+                uncovered_log_bytes: self.uncovered.decompressed_bytes,
             }));
         }
     }

@@ -401,13 +401,18 @@ impl Checkpoint {
 
     /// Reads, verifies and decompresses `get_manifest().ranges[range_index]`. Several threads may call it.
     pub fn load_range(&self, range_index: usize) -> Result<RangeEntries> {
-        let range = &self.0.manifest.ranges[range_index];
-        let file = self.0.pins.files.read_verified_file(range)?;
-        RangeEntries::decode(FileName::Range(range.file_hash), &file, self.0.manifest.get_bounds(range_index))
+        let file = self.0.pins.files.read_verified_file(&self.0.manifest.ranges[range_index])?;
+        self.decode_range(range_index, &file)
+    }
+
+    /// Decompresses `file`, which has the hash of the range at `range_index`.
+    pub(crate) fn decode_range(&self, range_index: usize, file: &[u8]) -> Result<RangeEntries> {
+        let name = FileName::Range(self.0.manifest.ranges[range_index].file_hash);
+        RangeEntries::decode(name, file, self.0.manifest.get_bounds(range_index))
     }
 
     /// Returns the hash of the manifest.
-    pub(crate) fn get_id(&self) -> u128 {
+    pub fn get_id(&self) -> u128 {
         self.0.id
     }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use curlew_types::LogIndex;
 use serde::{Deserialize, Serialize};
 
-pub use self::receiver::{ReceiverConfig, ReceiverStep, TransferProgress, TransferReceiver};
+pub use self::receiver::{RangeConsumer, ReceiverConfig, ReceiverStep, TransferProgress, TransferReceiver};
 pub use self::server::TransferServer;
 
 /// The size of one chunk.

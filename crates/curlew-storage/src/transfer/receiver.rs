@@ -5,15 +5,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_types::LogIndex;
+use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
 
 use super::{MAX_CHUNK_BYTES, TransferRequest, TransferResponse};
-use crate::checkpoint::{Checkpoint, CheckpointStore, compute_hash};
+use crate::checkpoint::{Checkpoint, CheckpointStore, RangeEntries, compute_hash};
 use crate::error::{Result, StorageError};
 
 /// The timeout doubles up to this multiple of its configured value, so that a slow link is not flooded.
 const MAX_TIMEOUT_FACTOR: u32 = 16;
 /// Nothing more is requested while this many complete files wait for the disk.
-const MAX_UNWRITTEN_FILE_COUNT: usize = 8;
+const MAX_UNWRITTEN_FILE_COUNT: usize = 32;
+
+/// Gets the index of a range in the target's manifest, and its entries. Several threads may call it at once.
+pub type RangeConsumer<'a> = &'a (dyn Fn(usize, RangeEntries) + Sync);
 
 /// The flow control of a transfer.
 #[derive(Clone, Copy, Debug)]
@@ -28,7 +32,7 @@ pub struct ReceiverConfig {
 
 impl Default for ReceiverConfig {
     fn default() -> Self {
-        Self { chunk_bytes: 256 << 10, window_chunks: 64, retry_timeout: Duration::from_secs(1) }
+        Self { chunk_bytes: 256 << 10, window_chunks: 128, retry_timeout: Duration::from_secs(1) }
     }
 }
 
@@ -193,10 +197,21 @@ impl TransferReceiver {
         }
     }
 
-    /// Does one bounded piece of work: it reads or writes at most one range file.
+    /// Does one bounded piece of work: it reads one range file, or stores those that have arrived.
     ///
     /// After [`StorageError::DiskFull`], a later step tries again.
     pub fn step(&mut self, now: Duration) -> Result<ReceiverStep> {
+        self.step_in_parallel(now, run_serially, None)
+    }
+
+    /// Like [`Self::step`], and stores the files on the host's threads. `consume_range` gets one range of each file that
+    /// the step stores. It gets no range whose file was already on disk or cannot be decoded.
+    pub fn step_in_parallel(
+        &mut self,
+        now: Duration,
+        run_parallel: RunParallel,
+        consume_range: Option<RangeConsumer<'_>>,
+    ) -> Result<ReceiverStep> {
         let deadline = self.timer_start + self.retry_timeout;
         match &self.phase {
             Phase::AwaitingManifest if now < deadline => Ok(ReceiverStep::Waiting { deadline }),
@@ -209,6 +224,12 @@ impl TransferReceiver {
                 Ok(ReceiverStep::SourceUnavailable)
             }
             Phase::ManifestArrived(encoded) => self.accept_manifest(encoded.clone()),
+            // Requests go first, so that the network works while files are written.
+            Phase::Fetching(fetch)
+                if !fetch.can_request() && fetch.list_complete_downloads().next().is_some() =>
+            {
+                self.store_files(run_parallel, consume_range)
+            }
             Phase::Fetching(_) => self.fetch_files(now, deadline),
             Phase::Complete(checkpoint) | Phase::Committed(checkpoint) => {
                 Ok(ReceiverStep::Complete(checkpoint.clone()))
@@ -259,28 +280,55 @@ impl TransferReceiver {
         Ok(ReceiverStep::Advanced)
     }
 
+    fn store_files(
+        &mut self,
+        run_parallel: RunParallel,
+        consume_range: Option<RangeConsumer<'_>>,
+    ) -> Result<ReceiverStep> {
+        let Phase::Fetching(fetch) = &mut self.phase else { unreachable!("files are fetched in one phase") };
+        let store_if_intact = |hash: u128, Download { range_index, contents, .. }: &Download| {
+            if compute_hash(contents) != hash {
+                return Ok(false);
+            }
+            self.store.write_file(hash, contents)?;
+            if let Some(consume_range) = consume_range
+                && let Ok(entries) = fetch.checkpoint.decode_range(*range_index, contents)
+            {
+                consume_range(*range_index, entries);
+            }
+            Ok(true)
+        };
+        let downloads = Vec::from_iter(fetch.list_complete_downloads());
+        let results: Vec<(u128, usize, Result<bool>)> =
+            map_in_parallel(run_parallel, &downloads, |&(&hash, download)| {
+                (hash, download.range_index, store_if_intact(hash, download))
+            });
+        let (mut step, mut errors) = (ReceiverStep::Advanced, Vec::new());
+        for (hash, range_index, result) in results {
+            match result {
+                Ok(true) => {
+                    fetch.downloads.remove(&hash);
+                    self.stored_hashes.insert(hash);
+                }
+                Ok(false) if matches!(step, ReceiverStep::Advanced) => {
+                    fetch.downloads.remove(&hash);
+                    fetch.remaining_ranges.push_back(range_index);
+                    let checkpoint_id = fetch.checkpoint.get_id();
+                    step = ReceiverStep::Send(TransferRequest::Scrub { checkpoint_id, range_index });
+                }
+                // A step sends one request, so a later step reports this file.
+                Ok(false) => {}
+                Err(error) => errors.push(error),
+            }
+        }
+        // A full disk is retried, and must not hide a fatal error.
+        errors.into_iter().min_by_key(StorageError::is_disk_full).map_or(Ok(step), Err)
+    }
+
     fn fetch_files(&mut self, now: Duration, deadline: Duration) -> Result<ReceiverStep> {
         let Phase::Fetching(fetch) = &mut self.phase else { unreachable!("files are fetched in one phase") };
         let checkpoint_id = fetch.checkpoint.get_id();
-        let mut complete_downloads =
-            fetch.downloads.iter().filter(|(_, download)| download.missing_bytes == 0);
-        // Requests go first, so that the network works while a file is written.
-        let can_request = fetch.requested_chunks.len() < fetch.window_chunks
-            && !(fetch.unrequested_chunks.is_empty() && fetch.remaining_ranges.is_empty())
-            && complete_downloads.clone().count() < MAX_UNWRITTEN_FILE_COUNT;
-        if !can_request && let Some((&hash, download)) = complete_downloads.next() {
-            let range_index = download.range_index;
-            if compute_hash(&download.contents) != hash {
-                fetch.downloads.remove(&hash);
-                fetch.remaining_ranges.push_back(range_index);
-                return Ok(ReceiverStep::Send(TransferRequest::Scrub { checkpoint_id, range_index }));
-            }
-            self.store.write_file(hash, &download.contents)?;
-            fetch.downloads.remove(&hash);
-            self.stored_hashes.insert(hash);
-            return Ok(ReceiverStep::Advanced);
-        }
-        if can_request {
+        if fetch.can_request() {
             if let Some((range_index, offset)) = fetch.unrequested_chunks.pop_first() {
                 if fetch.requested_chunks.is_empty() {
                     self.timer_start = now;
@@ -356,6 +404,16 @@ impl TransferReceiver {
 }
 
 impl Fetch {
+    fn list_complete_downloads(&self) -> impl Iterator<Item = (&u128, &Download)> {
+        self.downloads.iter().filter(|(_, download)| download.missing_bytes == 0)
+    }
+
+    fn can_request(&self) -> bool {
+        self.requested_chunks.len() < self.window_chunks
+            && !(self.unrequested_chunks.is_empty() && self.remaining_ranges.is_empty())
+            && self.list_complete_downloads().count() < MAX_UNWRITTEN_FILE_COUNT
+    }
+
     fn begin_download(&mut self, config: ReceiverConfig, range_index: usize) {
         let range = &self.checkpoint.get_manifest().ranges[range_index];
         let offsets = (0..range.file_bytes).step_by(config.chunk_bytes as usize);
