@@ -156,6 +156,26 @@ pub struct VerifyReport {
     /// The members that a recovery left out, and that have not rejoined.
     #[serde(default)]
     pub lost: Vec<NodeName>,
+    /// `None` if no member reported a hash, or if one no longer has all events of any record.
+    #[serde(default)]
+    pub events: Option<VerifiedEvents>,
+}
+
+/// The hashes of the latest stored events that all members of a [`VerifyReport`] have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct VerifiedEvents {
+    /// The record before the first whose events were hashed.
+    pub after_seq: Seq,
+    /// The hash of each member that reported one.
+    pub hashes: Vec<(NodeName, String)>,
+}
+
+impl VerifiedEvents {
+    /// Returns whether all members reported the same hash.
+    pub fn are_hashes_equal(&self) -> bool {
+        self.hashes.windows(2).all(|pair| pair[0].1 == pair[1].1)
+    }
 }
 
 /// The response to [`AdminRequest::ReadLog`].

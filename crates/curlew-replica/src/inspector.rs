@@ -73,6 +73,7 @@ impl StateMachine for Inspector {
                 outbox.push(Output::Router(RouterInput::HashComputed(
                     version.cursor(),
                     version.compute_hash_in_parallel(self.run_parallel),
+                    version.compute_event_hashes(self.run_parallel),
                 )));
             }
             InspectorInput::FormatLog { address, query, version, batches } => {

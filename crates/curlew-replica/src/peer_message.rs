@@ -4,7 +4,7 @@ use bytes::Bytes;
 use curlew_protocol::CodecError;
 use curlew_protocol::link::Role;
 use curlew_protocol::wire::{Layout, append_message, take_message};
-use curlew_state::SizeLimit;
+use curlew_state::{EventHashes, SizeLimit};
 use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{Cursor, LogIndex, NodeName, Seq};
 use serde::{Deserialize, Serialize};
@@ -69,10 +69,10 @@ pub struct MemberReport {
 }
 
 /// A node's hash of its state at a marker.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StateHash {
     Computing,
-    Computed(u128),
+    Computed(u128, EventHashes),
 }
 
 impl PeerMessage {

@@ -48,7 +48,7 @@ pub use batch::{Batch, BatchError, BatchId};
 pub use builtin_tables::BuiltinTable;
 pub use config::StateConfig;
 pub use deploy::{Bundle, DeployAdvance, DeployStep, PreparedDeploy};
-pub use history::HistoryPage;
+pub use history::{EventHashes, HistoryPage};
 pub use loader::{LoadError, StateLoader};
 pub use log_formatter::LogFormatter;
 pub use outcomes::{Admission, Outcome, PreparedAdmission};

@@ -24,7 +24,7 @@ use curlew_protocol::link::{
 };
 use curlew_protocol::watch_link::EvaluationId;
 use curlew_protocol::wire::BorrowedEvent;
-use curlew_state::{AppliedRecords, ReportedEvent, SizeLimit, State, Version};
+use curlew_state::{AppliedRecords, EventHashes, ReportedEvent, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Term};
 use rand::SeedableRng;
@@ -103,7 +103,7 @@ pub enum RouterInput {
     /// A member's hash at a marker.
     HashReported(NodeName, Cursor, StateHash),
     /// This node's hash at a marker.
-    HashComputed(Cursor, u128),
+    HashComputed(Cursor, u128, EventHashes),
 }
 
 /// What the router needs to know of consensus.
@@ -543,7 +543,9 @@ impl StateMachine for Router {
             RouterInput::HashReported(from, cursor, hash) => {
                 self.verifications.handle_member_hash(now.monotonic, &from, cursor, hash);
             }
-            RouterInput::HashComputed(cursor, hash) => self.verifications.handle_local_hash(cursor, hash),
+            RouterInput::HashComputed(cursor, hash, event_hashes) => {
+                self.verifications.handle_local_hash(cursor, hash, event_hashes)
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! `curlew verify`: compares the members' state hashes at one committed marker record.
+//! `curlew verify`: compares the members' state hashes and stored events at one committed marker record.
 //!
 //! Each node pins the version that ends at the newest marker for a short time, and hashes it only
 //! when asked. So replaying old markers from the log costs nothing.
@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_protocol::admin::VerifyReport;
+use curlew_protocol::admin::{VerifiedEvents, VerifyReport};
 use curlew_protocol::link::MemberStatus;
-use curlew_state::Version;
+use curlew_state::{EventHashes, Version};
 use curlew_types::{CallError, Cursor, NodeName, SystemCode};
 
 use crate::inspector::InspectorInput;
@@ -36,7 +36,7 @@ struct Marker {
 enum MarkerState {
     Pinned { version: Version, until: Duration },
     Hashing,
-    Hashed(u128),
+    Hashed(u128, EventHashes),
 }
 
 struct Request {
@@ -48,7 +48,7 @@ struct Request {
 
 enum Phase {
     Committing { resend_at: Duration },
-    Collecting { cursor: Cursor, hashes: BTreeMap<NodeName, u128> },
+    Collecting { cursor: Cursor, hashes: BTreeMap<NodeName, (u128, EventHashes)> },
 }
 
 impl Verifications {
@@ -79,8 +79,8 @@ impl Verifications {
     /// Returns this node's hash at `cursor`, and starts computing it if necessary.
     pub fn get_hash(&mut self, cursor: Cursor, outbox: &mut Outbox) -> Option<StateHash> {
         let marker = self.markers.iter_mut().find(|marker| marker.cursor == cursor)?;
-        if let MarkerState::Hashed(hash) = marker.state {
-            return Some(StateHash::Computed(hash));
+        if let MarkerState::Hashed(hash, event_hashes) = &marker.state {
+            return Some(StateHash::Computed(*hash, event_hashes.clone()));
         }
         if let MarkerState::Pinned { version, .. } =
             std::mem::replace(&mut marker.state, MarkerState::Hashing)
@@ -90,17 +90,19 @@ impl Verifications {
         Some(StateHash::Computing)
     }
 
-    pub fn handle_local_hash(&mut self, cursor: Cursor, hash: u128) {
+    pub fn handle_local_hash(&mut self, cursor: Cursor, hash: u128, event_hashes: EventHashes) {
         if let Some(marker) = self.markers.iter_mut().find(|marker| marker.cursor == cursor) {
-            marker.state = MarkerState::Hashed(hash);
+            marker.state = MarkerState::Hashed(hash, event_hashes);
         }
     }
 
     pub fn handle_member_hash(&mut self, now: Duration, member: &NodeName, at: Cursor, hash: StateHash) {
         for request in self.requests.values_mut() {
-            match (&mut request.phase, hash) {
-                (Phase::Collecting { cursor, hashes }, StateHash::Computed(hash)) if *cursor == at => {
-                    hashes.insert(member.clone(), hash);
+            match (&mut request.phase, &hash) {
+                (Phase::Collecting { cursor, hashes }, StateHash::Computed(hash, event_hashes))
+                    if *cursor == at =>
+                {
+                    hashes.insert(member.clone(), (*hash, event_hashes.clone()));
                 }
                 (Phase::Collecting { cursor, .. }, StateHash::Computing) if *cursor == at => {
                     request.deadline = now + TIMEOUT;
@@ -153,12 +155,22 @@ impl Verifications {
                             .for_each(|member| outbox.send(member, PeerMessage::GetHash { cursor: *cursor }));
                         return true;
                     }
-                    let format_hash = |member| hashes.get(member).map(|hash| format!("{hash:032x}"));
+                    let event_hashes = Vec::from_iter(hashes.values().map(|(_, event_hashes)| event_hashes));
+                    let window = EventHashes::select_common_window(cursor.position.seq, &event_hashes);
+                    let events = window.map(|(after_seq, sums)| VerifiedEvents {
+                        after_seq,
+                        hashes: hashes
+                            .keys()
+                            .cloned()
+                            .zip(sums.iter().map(|sum| format!("{sum:032x}")))
+                            .collect(),
+                    });
+                    let format_hash = |member| hashes.get(member).map(|(hash, _)| format!("{hash:032x}"));
                     let hashes = list_names(false).map(|name| (name.clone(), format_hash(name))).collect();
                     let lost = list_names(true).cloned().collect();
                     outbox.answer_admin(
                         request.address,
-                        &VerifyReport { seq: cursor.position.seq, hashes, lost },
+                        &VerifyReport { seq: cursor.position.seq, hashes, lost, events },
                     );
                     false
                 }

@@ -142,6 +142,10 @@ impl World {
                     hashes.all(|hash| world.checker.find_state(report.seq, hash).is_some()),
                     "P2: wrong hashes in {report:?}"
                 );
+                assert!(
+                    report.events.iter().all(|events| events.are_hashes_equal()),
+                    "P2: different events in {report:?}"
+                );
                 world.checker.coverage.record(Path::StateVerified);
             });
         }

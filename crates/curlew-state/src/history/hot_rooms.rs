@@ -8,6 +8,34 @@ const HOT_ROOM_DIVISOR: usize = 256;
 /// events, which a smaller gain would not repay.
 pub(super) const EVICTED_SHARE_DIVISOR: usize = 4;
 
+/// Returns the hash and the estimated size of the largest room in the `samples` of a segment, if it has at least `segment_bytes`
+/// divided by [`EVICTED_SHARE_DIVISOR`]. Of equal rooms it is the one with the last sample, since the order of hashes is random.
+pub(super) fn find_dominant_room(samples: &[(u64, usize)], segment_bytes: usize) -> Option<(u64, usize)> {
+    let sizes_bytes = sum_room_sizes(samples.iter().copied());
+    let largest = samples.iter().map(|(hash, _)| (*hash, sizes_bytes[hash])).max_by_key(|room| room.1);
+    largest.filter(|room| room.1 >= segment_bytes / EVICTED_SHARE_DIVISOR)
+}
+
+/// Returns the sorted hashes of the largest flooding rooms, given each segment's dominant room. A room floods if it is hot by
+/// its size in the segments that it dominates. Rewriting those repays the copy however small a share of the history it has.
+pub(super) fn select_flooding_rooms(
+    dominant_rooms: impl Iterator<Item = (u64, usize)>,
+    max_bytes: usize,
+) -> Vec<u64> {
+    let sizes_bytes = sum_room_sizes(dominant_rooms);
+    let min_bytes = sizes_bytes.values().copied().fold(max_bytes / HOT_ROOM_DIVISOR + 1, usize::max);
+    let mut hashes =
+        Vec::from_iter(sizes_bytes.into_iter().filter(|room| room.1 >= min_bytes).map(|room| room.0));
+    hashes.sort_unstable();
+    hashes
+}
+
+fn sum_room_sizes(samples: impl Iterator<Item = (u64, usize)>) -> HashMap<u64, usize> {
+    let mut sizes_bytes = HashMap::new();
+    samples.for_each(|(room_hash, size_bytes)| *sizes_bytes.entry(room_hash).or_default() += size_bytes);
+    sizes_bytes
+}
+
 /// The estimated sizes of the sampled rooms, by their hashes.
 #[derive(Default)]
 pub(super) struct RoomSizes {

@@ -4,9 +4,11 @@
 //! may have lost events up to there. Or a hot room has its oldest events *evicted*, which leaves a marker at the last of them.
 //! A room has at most one marker, so only that room's readers get a gap notice. A marker is removed when the floor passes it.
 //!
-//! Each node decides by itself which events leave, so the history is in no state hash. A version reads the ring as it is now, up to
-//! the version's own last record. So it keeps no event in memory, and a read may report a gap that an earlier one did not.
+//! Each node decides by itself which events leave, so the history is in no state hash, and has hashes of its own. A version reads the
+//! ring as it is now, up to the version's own last record. So it keeps no event in memory, and a read
+//! may report a gap that an earlier one did not.
 
+mod hashes;
 mod hot_rooms;
 mod read;
 mod segment;
@@ -20,6 +22,7 @@ use curlew_types::{Position, RoomAddress};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::hashes::EventHashes;
 pub use self::read::HistoryPage;
 use self::segment::{Segment, StoredEvent};
 pub(crate) use self::stored::{HistoryLoader, LegacySummary};

@@ -3,12 +3,13 @@
 //! A bucket links to its last event, and each event to the previous one of its bucket. A link also has two bits for each room
 //! of its chain, so the search for a room without events in the segment usually reads only the bucket.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use curlew_btree::{BufferWriter, SharedBuffer};
 use curlew_types::{Position, Seq};
 
+use super::hot_rooms::find_dominant_room;
 use crate::store::{HISTORY_TREE, hash_key};
 
 /// No event starts after this offset. Only a segment with one event is larger.
@@ -125,6 +126,8 @@ pub(super) struct SegmentWriter {
     sampled_bytes: usize,
     /// The event that passes this offset is sampled.
     next_sample_offset: usize,
+    /// See [`Self::find_dominant_room`].
+    dominant_room: OnceLock<Option<(u64, usize)>>,
 }
 
 impl SegmentWriter {
@@ -148,6 +151,7 @@ impl SegmentWriter {
             samples: Vec::new(),
             sampled_bytes: 0,
             next_sample_offset: 0,
+            dominant_room: OnceLock::new(),
         };
         assert!(writer.append_event(event), "a segment has capacity for its first event");
         writer
@@ -231,9 +235,18 @@ impl SegmentWriter {
         &self.samples
     }
 
+    /// Returns the cached result of [`find_dominant_room`]. The segment must be closed.
+    pub(super) fn find_dominant_room(&self) -> Option<(u64, usize)> {
+        *self.dominant_room.get_or_init(|| find_dominant_room(&self.samples, self.size_bytes))
+    }
+
     /// Removes and returns the samples of the rooms for whose hash `is_selected` holds.
     pub(super) fn take_samples(&mut self, is_selected: impl Fn(u64) -> bool) -> Vec<(u64, usize)> {
-        self.samples.extract_if(.., |(room_hash, _)| is_selected(*room_hash)).collect()
+        let samples = Vec::from_iter(self.samples.extract_if(.., |(room_hash, _)| is_selected(*room_hash)));
+        if !samples.is_empty() {
+            self.dominant_room.take();
+        }
+        samples
     }
 
     /// Returns whether so much of its capacity is unused that a copy is worthwhile.

@@ -32,7 +32,7 @@ pub(crate) struct LegacySummary {
     floor: Option<Position>,
 }
 
-fn encode_position(position: Position) -> [u8; POSITION_BYTES] {
+pub(super) fn encode_position(position: Position) -> [u8; POSITION_BYTES] {
     let mut bytes = [0; POSITION_BYTES];
     bytes[..8].copy_from_slice(&position.seq.0.to_be_bytes());
     bytes[8..].copy_from_slice(&position.index.to_be_bytes());
@@ -42,6 +42,15 @@ fn encode_position(position: Position) -> [u8; POSITION_BYTES] {
 fn decode_position(key: &[u8]) -> Option<Position> {
     let (seq, index) = key.split_first_chunk()?;
     Some(Position { seq: Seq(u64::from_be_bytes(*seq)), index: u32::from_be_bytes(index.try_into().ok()?) })
+}
+
+/// Replaces the contents of `buffer` by the value of `event` in `HISTORY_TREE`, and returns them.
+pub(super) fn encode_entry<'a>(event: &StoredEvent<'_>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    let [room, name, data] = [event.room, event.name, event.data].map(Bytes::new);
+    let entry: Entry<'_, _> = (event.time_ms, false, room, name, data);
+    buffer.clear();
+    append_encoded(buffer, &entry);
+    buffer
 }
 
 fn decode_entry<'a>(key: &[u8], value: &'a [u8]) -> Option<StoredEvent<'a>> {
@@ -66,11 +75,7 @@ impl Version {
             } else if key[..] < *range.start || contents.gaps.covers_event(&event) {
                 continue;
             }
-            let [room, name, data] = [event.room, event.name, event.data].map(Bytes::new);
-            let entry: Entry<'_, _> = (event.time_ms, false, room, name, data);
-            value.clear();
-            append_encoded(&mut value, &entry);
-            if visit(&key, &value).is_break() {
+            if visit(&key, encode_entry(&event, &mut value)).is_break() {
                 return;
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_types::Position;
 use parking_lot::Mutex;
 
-use super::hot_rooms::{EVICTED_SHARE_DIVISOR, RoomSizes};
+use super::hot_rooms::{EVICTED_SHARE_DIVISOR, RoomSizes, select_flooding_rooms};
 use super::segment::{MAX_SEGMENT_BYTES, SegmentWriter, StoredEvent, hash_room};
 use super::{Contents, Gaps, HistoryView, decode_text};
 use crate::batch::EventView;
@@ -188,7 +188,13 @@ impl History {
     /// Removes the largest rooms from the oldest segment of which they have a large part, and returns that segment's size.
     /// Returns `None` if no rooms are large enough, or if there may be too many markers.
     fn evict_hot_rooms(&mut self, max_bytes: usize) -> Option<usize> {
-        let victims = self.room_sizes.select_victims(self.size_bytes, max_bytes);
+        let mut victims = self.room_sizes.select_victims(self.size_bytes, max_bytes);
+        if victims.is_empty() {
+            victims = select_flooding_rooms(
+                self.closed_segments.iter().filter_map(SegmentWriter::find_dominant_room),
+                max_bytes,
+            );
+        }
         if victims.is_empty() || self.gaps.markers.len() + victims.len() > MAX_MARKER_COUNT {
             return None;
         }

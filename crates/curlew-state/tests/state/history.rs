@@ -1,6 +1,7 @@
 //! Reading the history, and what its limits remove.
 
-use curlew_state::{HistoryPage, SizeLimit, StateConfig, StateLoader, Version};
+use curlew_state::{EventHashes, HistoryPage, SizeLimit, StateConfig, StateLoader, Version};
+use curlew_types::parallel::run_serially;
 use curlew_types::{Epoch, Event, Gap, GapReason, GapRooms, Position, RoomAddress, Seq};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -315,4 +316,57 @@ fn pages_of_very_many_rooms_end_early_and_miss_no_event() {
         pages.push(page.events);
     }
     assert!(pages.len() > 1 && pages.concat() == expected);
+}
+
+#[test]
+fn flood_into_a_full_history_evicts_under_a_hundredth_of_the_other_rooms_events() {
+    let mut fixture = Fixture::with_config(StateConfig { max_history_bytes: 4 << 20, ..Default::default() });
+    let count_quiet_events =
+        |version: Version| read_all(&version).events.iter().filter(|event| &*event.room != "zone:0").count();
+    let emitted_count = emit_beside_hot_room(&mut fixture, 3_500, 0).len();
+    let full_count = count_quiet_events(fixture.drain());
+    assert!(full_count < emitted_count);
+    for hot_count in [200, 10] {
+        emit_beside_hot_room(&mut fixture, 20_000 / hot_count, hot_count);
+        let quiet_count = count_quiet_events(fixture.drain());
+        assert!(
+            quiet_count > full_count / 100 * 99,
+            "hot_count {hot_count} left {quiet_count} of {full_count} events"
+        );
+    }
+}
+
+#[test]
+fn event_hashes_match_for_histories_of_different_lengths_and_differ_for_a_changed_event() {
+    const HISTORY_TREE: u32 = 9;
+    let [short, long] = [100_000, 1_000_000].map(|max_history_bytes| {
+        let mut fixture = Fixture::with_config(StateConfig { max_history_bytes, ..Default::default() });
+        emit_beside_hot_room(&mut fixture, 300, 0);
+        let version = fixture.drain();
+        emit_beside_hot_room(&mut fixture, (max_history_bytes / 100_000) as u32, 0);
+        version
+    });
+    let compare_events = |left: &Version, right: &Version| {
+        let hashes = [left, right].map(|version| version.compute_event_hashes(run_serially));
+        let (after_seq, hashes) = EventHashes::select_common_window(left.seq(), &hashes.each_ref()).unwrap();
+        (left.seq().0 - after_seq.0, hashes[0] == hashes[1])
+    };
+    let (record_count, are_equal) = compare_events(&short, &long);
+    assert!(
+        are_equal && record_count as usize * 10 > read_all(&short).events.len() / 8 * 7,
+        "{record_count} records"
+    );
+
+    for changed_index in [None, Some(0), Some(1_500), Some(2_999)] {
+        let loader = StateLoader::new();
+        for tree in long.list_stored_trees() {
+            let mut entries = long.copy_entries(tree);
+            if let Some(index) = changed_index.filter(|_| tree == HISTORY_TREE) {
+                *entries[index].1.last_mut().unwrap() ^= 1;
+            }
+            loader.add_run(tree, entries).unwrap();
+        }
+        let copy = loader.finish().unwrap().publish();
+        assert_eq!(compare_events(&long, &copy), (long.seq().0, changed_index.is_none()));
+    }
 }

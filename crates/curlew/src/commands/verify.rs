@@ -1,7 +1,7 @@
-//! `curlew verify`: compares the members' state hashes at one sequence number.
+//! `curlew verify`: compares the members' state hashes and stored events at one sequence number.
 
 use anyhow::ensure;
-use curlew_protocol::admin::{AdminRequest, VerifyReport};
+use curlew_protocol::admin::{AdminRequest, VerifiedEvents, VerifyReport};
 
 use crate::connection::ConnectionOptions;
 use crate::output::{format_table, print_result};
@@ -30,9 +30,16 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     check_report(&report).and(printed)
 }
 
-fn check_report(VerifyReport { seq, hashes, .. }: &VerifyReport) -> anyhow::Result<()> {
+fn check_report(VerifyReport { seq, hashes, events, .. }: &VerifyReport) -> anyhow::Result<()> {
     let reported: Vec<&String> = hashes.iter().filter_map(|(_, hash)| hash.as_ref()).collect();
     ensure!(reported.windows(2).all(|pair| pair[0] == pair[1]), "the state hashes differ at seq {seq}");
+    if let Some(events) = events {
+        let VerifiedEvents { after_seq, hashes } = events;
+        ensure!(
+            events.are_hashes_equal(),
+            "the stored events after seq {after_seq} through seq {seq} differ: {hashes:?}"
+        );
+    }
     let silent: Vec<&str> =
         hashes.iter().filter(|(_, hash)| hash.is_none()).map(|(name, _)| &**name).collect();
     ensure!(silent.is_empty(), "{} reported no hash for seq {seq}", silent.join(", "));
@@ -46,14 +53,35 @@ mod tests {
     use super::*;
 
     #[test]
+    fn fails_on_different_events() {
+        let check_events = |hash: &str| {
+            let hashes = vec![("n1".into(), "a".into()), ("n2".into(), hash.into())];
+            let events = Some(VerifiedEvents { after_seq: Seq(2), hashes });
+            check_report(&VerifyReport { seq: Seq(7), hashes: Vec::new(), lost: Vec::new(), events })
+        };
+        assert!(check_events("a").is_ok());
+        assert!(
+            check_events("b")
+                .unwrap_err()
+                .to_string()
+                .starts_with("the stored events after seq 2 through seq 7 differ")
+        );
+    }
+
+    #[test]
     fn fails_on_a_different_or_missing_hash() {
         let check_hashes = |hashes: [Option<&str>; 3]| {
             let hashes = ["n1", "n2", "n3"]
                 .into_iter()
                 .zip(hashes)
                 .map(|(name, hash)| (name.into(), hash.map(String::from)));
-            check_report(&VerifyReport { seq: Seq(7), hashes: hashes.collect(), lost: vec!["n4".into()] })
-                .map_err(|error| error.to_string())
+            check_report(&VerifyReport {
+                seq: Seq(7),
+                hashes: hashes.collect(),
+                lost: vec!["n4".into()],
+                events: None,
+            })
+            .map_err(|error| error.to_string())
         };
         assert_eq!(check_hashes([Some("a"); 3]), Ok(()));
         assert_eq!(
