@@ -32,6 +32,11 @@ impl Backoff {
         1 << self.count_changes(now).saturating_sub(1)
     }
 
+    /// Returns the factor that a change at `now` would set.
+    pub fn get_next_factor(&self, now: Duration) -> u32 {
+        1 << self.count_changes(now).min(MAX_EXPONENT)
+    }
+
     fn count_changes(&self, now: Duration) -> u32 {
         let interval_count = now.saturating_sub(self.decay_starts_at).as_secs() / DECAY_INTERVAL.as_secs();
         self.change_count.saturating_sub(interval_count as u32)

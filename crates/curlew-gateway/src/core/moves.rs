@@ -185,7 +185,7 @@ impl Moves {
     pub fn take_load_report(&mut self, context: &mut MoveContext<'_>) -> Option<Output> {
         let now = context.now;
         let health = context.upstream.get_health();
-        let interval = if health.is_degraded() { DEGRADED_REPORT_INTERVAL } else { REPORT_INTERVAL };
+        let interval = if health.is_degraded(now) { DEGRADED_REPORT_INTERVAL } else { REPORT_INTERVAL };
         if self.reported_at.is_none_or(|reported_at| now >= reported_at + interval)
             && !self.is_draining
             && let Some(link) = context.upstream.get_leader_id()

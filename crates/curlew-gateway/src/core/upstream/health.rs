@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_paths::{Backoff, Evidence, is_clearly_slower, is_within_margin};
+use curlew_paths::{Backoff, is_clearly_slower, is_within_margin};
 use curlew_protocol::link::{GatewayHealth, HealthVerdict};
 use curlew_types::NodeName;
 
@@ -15,10 +15,10 @@ use crate::LinkTarget;
 
 /// How long a path's shortest round trip stays its baseline.
 const BASELINE_LIFETIME: Duration = Duration::from_secs(3600);
-/// A probe that is this late counts as lost. The next probe repairs it, but a client's quiet connection would wait for
-/// TCP's timeout.
-const MIN_LOSS_DELAY: Duration = Duration::from_millis(40);
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The slowest probes of a window that do not count. One pause of the process delays that many, and has ended.
+const IGNORED_PROBE_COUNT: usize = 2;
+/// How long reports stay frequent after the shard was last slow, so that the leader learns of the recovery at once.
+const RECOVERY_REPORT_DURATION: Duration = Duration::from_millis(300);
 /// How long a gateway stays withdrawn after it was last slow, times the backoff factor. It has no load meanwhile.
 const WITHDRAWAL_DURATION: Duration = Duration::from_secs(15);
 const MAX_WITHDRAWAL_DURATION: Duration = Duration::from_secs(300);
@@ -30,8 +30,7 @@ pub(crate) struct HealthMonitor {
     /// The mean of the baselines, and the mean delay beyond them, unless the shard is idle.
     measurement: Option<(Duration, Duration)>,
     has_slow_path: bool,
-    evidence: Evidence,
-    is_confirmed: bool,
+    degraded_until: Duration,
     withdrawn_until: Duration,
     backoff: Backoff,
 }
@@ -46,15 +45,14 @@ impl HealthMonitor {
     ) {
         self.baselines.retain(|_, (_, measured_at)| now < *measured_at + BASELINE_LIFETIME);
         let measure_link = |link: &Link| {
-            let (name, round_trips) = (&link.status.as_ref()?.node.name, link.meter.list_round_trips(now)?);
-            let shortest = (round_trips.into_iter().min()?, now);
+            let (name, mut round_trips) =
+                (&link.status.as_ref()?.node.name, link.meter.list_round_trips(now)?);
+            round_trips.sort_unstable();
+            let shortest = (round_trips[0], now);
             let baseline = self.baselines.entry(name.clone()).or_insert(shortest);
             *baseline = shortest.min(*baseline);
-            let excesses = round_trips.map(|round_trip| match round_trip - baseline.0 {
-                excess if excess >= MIN_LOSS_DELAY => excess.max(RETRANSMISSION_TIMEOUT),
-                excess => excess,
-            });
-            Some((excesses.iter().sum::<Duration>() / excesses.len() as u32, baseline.0))
+            let counted = &round_trips[..round_trips.len() - IGNORED_PROBE_COUNT];
+            Some((counted.iter().sum::<Duration>() / counted.len() as u32 - baseline.0, baseline.0))
         };
         let mut paths =
             Vec::from_iter(links.filter(|link| link.target != LinkTarget::Local).filter_map(measure_link));
@@ -68,18 +66,19 @@ impl HealthMonitor {
                 .fold(Default::default(), |sum: (Duration, Duration), path| (sum.0 + path.0, sum.1 + path.1));
             (baseline / paths.len() as u32, excess / paths.len() as u32 + timer_delay)
         });
-        match self.measurement {
-            Some((baseline, excess)) => {
-                self.is_confirmed = self.evidence.record_delays(now, baseline + excess, baseline)
-            }
-            None => (self.evidence, self.is_confirmed) = Default::default(),
+        if self.is_slow() {
+            self.degraded_until = now + RECOVERY_REPORT_DURATION;
         }
+    }
+
+    fn is_slow(&self) -> bool {
+        self.measurement.is_some_and(|(baseline, excess)| is_clearly_slower(baseline + excess, baseline))
     }
 
     pub fn get_report(&self, now: Duration) -> GatewayHealth {
         GatewayHealth {
             excess_delay_us: self.measurement.map(|(_, excess)| excess.as_micros() as u64),
-            is_slow: self.is_confirmed,
+            is_slow: self.is_slow(),
             is_withdrawn: self.is_withdrawn(now),
         }
     }
@@ -104,8 +103,8 @@ impl HealthMonitor {
     }
 
     /// Returns whether the paths have lately been clearly slower than their baselines.
-    pub fn is_degraded(&self) -> bool {
-        !self.evidence.is_empty()
+    pub fn is_degraded(&self, now: Duration) -> bool {
+        now < self.degraded_until
     }
 
     /// Returns whether some path is clearly slower than its baseline. Only probes of the others show which end is slow.
