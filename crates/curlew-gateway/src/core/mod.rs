@@ -124,6 +124,11 @@ impl Core {
         delivery::set_busy(&mut self.shard, is_busy)
     }
 
+    /// Sets by how much the paths to the gateway's clients are slower than they were.
+    pub fn set_client_delay(&mut self, delay: Duration) {
+        self.shard.upstream.set_client_delay(delay);
+    }
+
     /// Writes to every connection with a reply or a quiet room's event, and then to some of the others.
     pub fn flush(
         &mut self,

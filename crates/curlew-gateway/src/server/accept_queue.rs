@@ -1,11 +1,14 @@
 //! Bounds how long each connection has waited in the listener's accept queue, even if that is never empty.
 
 use std::collections::VecDeque;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use curlew_protocol::http::ClockReading;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::TcpListener;
+
+use super::tcp_info::read_tcp_info;
 
 /// The time between two samples of the queue's length.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -60,29 +63,6 @@ fn is_queue_empty(listener: &TcpListener) -> bool {
 }
 
 /// Returns the length of a queue that is not empty, if the kernel reports it.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "no dependency has a safe wrapper of TCP_INFO")]
 fn read_queue_length(listener: &TcpListener) -> Option<u64> {
-    use std::os::fd::AsRawFd;
-
-    // SAFETY: `tcp_info` has only integer fields.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let mut size_bytes = size_of_val(&info) as libc::socklen_t;
-    // SAFETY: `listener` keeps the descriptor open, and the kernel writes at most `size_bytes` to `info`.
-    let status = unsafe {
-        libc::getsockopt(
-            listener.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            libc::TCP_INFO,
-            (&raw mut info).cast(),
-            &raw mut size_bytes,
-        )
-    };
-    // For a listener, `tcpi_unacked` is the length of the accept queue. An emulated kernel may leave it 0.
-    (status == 0 && info.tcpi_unacked > 0).then_some(info.tcpi_unacked.into())
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_queue_length(_listener: &TcpListener) -> Option<u64> {
-    None
+    read_tcp_info(listener.as_fd()).map(|info| info.unacknowledged_count.into()).filter(|length| *length > 0)
 }

@@ -6,6 +6,7 @@
 mod accept;
 mod accept_queue;
 mod body;
+mod client_loss;
 mod console;
 mod cpu_budget;
 mod endpoints;
@@ -20,6 +21,7 @@ mod routes;
 mod send_ring;
 mod shard;
 mod socket;
+mod tcp_info;
 mod tls;
 mod token_workers;
 mod write_batch;
@@ -36,6 +38,7 @@ use curlew_types::limits::CALL_TIMEOUT_MS;
 use tokio::sync::watch;
 
 use self::accept::Lifecycle;
+use self::client_loss::LossSampler;
 use self::mailbox::{Mailbox, ShardMessage};
 use self::metrics::ShardMetrics;
 use self::routes::Router;
@@ -95,9 +98,16 @@ impl Gateway {
         let token_workers = TokenWorkers::start(&config.tokens)?;
         let metrics = ShardMetrics::register(&config.metrics);
         let write_threads = WriteThreads::start(&config)?;
+        let loss_window = Arc::default();
         for index in 0..config.shard_count {
-            let shard =
-                Shard::new(config.clone(), connector.clone(), metrics.clone(), token_workers.clone())?;
+            let loss_sampler = LossSampler::new(Arc::clone(&loss_window));
+            let shard = Shard::new(
+                config.clone(),
+                connector.clone(),
+                metrics.clone(),
+                token_workers.clone(),
+                loss_sampler,
+            )?;
             let (mailbox, write_threads) = (shard.get_mailbox(), write_threads.clone());
             handle
                 .shards

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use slotmap::{Key, KeyData, SecondaryMap};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::accept::LINGER_TIMEOUT;
+use super::client_loss::LossSampler;
 use super::cpu_budget::CpuBudget;
 use super::input_age::InputAge;
 use super::input_backlog::InputBacklog;
@@ -48,6 +50,12 @@ pub(super) struct Socket {
     _permit: OwnedSemaphorePermit,
 }
 
+impl Socket {
+    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.stream.as_ref().map(AsFd::as_fd)
+    }
+}
+
 pub(super) struct Shard {
     core: Core,
     started_at: Instant,
@@ -73,6 +81,7 @@ pub(super) struct Shard {
     readable: VecDeque<ConnectionId>,
     input_backlog: InputBacklog,
     read_buffers: ReadBuffers,
+    loss_sampler: LossSampler,
     allows_io_uring: bool,
     cpu_budget: CpuBudget,
     metrics: ShardMetrics,
@@ -84,6 +93,7 @@ impl Shard {
         connector: Arc<dyn Connector>,
         metrics: ShardMetrics,
         token_workers: TokenWorkers,
+        loss_sampler: LossSampler,
     ) -> io::Result<Self> {
         let poll = Poll::new()?;
         Ok(Self {
@@ -107,6 +117,7 @@ impl Shard {
             readable: VecDeque::new(),
             input_backlog: InputBacklog::default(),
             read_buffers: ReadBuffers::new(),
+            loss_sampler,
             metrics,
         })
     }
@@ -144,6 +155,11 @@ impl Shard {
                 self.links.read_links(now, &mut self.core);
             }
             self.read_sockets(now);
+            if let Some(delay) =
+                self.loss_sampler.finish_round(now, |id| self.sockets.get(id)?.get_descriptor())
+            {
+                self.core.set_client_delay(delay);
+            }
             self.core.handle_timeout(now);
             // Calls go to the node before the writes to clients, which take much longer.
             self.dispatch_outputs(now);
@@ -310,7 +326,10 @@ impl Shard {
 
     fn write_sockets(&mut self, now: Duration, writer: &mut Writer) {
         self.core.set_busy(self.cpu_budget.is_exhausted(now));
-        self.core.flush(now, |id, bytes, thread| writer.write(&mut self.sockets, id, bytes, thread));
+        self.core.flush(now, |id, bytes, thread| {
+            self.loss_sampler.record_write(now, id, || self.sockets.get(id)?.get_descriptor());
+            writer.write(&mut self.sockets, id, bytes, thread)
+        });
         for id in writer.finish(&mut self.sockets) {
             self.remove_socket(id);
         }

@@ -248,6 +248,29 @@ fn decrypt_hello(record: &[u8], noise: &mut HandshakeState) -> Result<Hello, Tra
     Hello::decode(&payload[..length]).ok_or(TransportError::UnknownProtocol)
 }
 
+/// Lowers the least retransmission timeout of `socket` from 200 ms to 20 ms beyond the round trip, so that one lost
+/// packet makes no delivery late. Both ends also acknowledge within half of that. See `journal/leader-placement.md`.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no dependency has a safe wrapper of these options")]
+fn shorten_retransmission_timeout(socket: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+    const TCP_DELACK_MAX_US: libc::c_int = 46;
+    for (option, duration_us) in [(TCP_DELACK_MAX_US, 8_000), (TCP_RTO_MIN_US, 20_000)] {
+        let (value, size_bytes): (*const libc::c_int, _) =
+            (&raw const duration_us, size_of::<libc::c_int>() as libc::socklen_t);
+        // SAFETY: `socket` keeps the descriptor open, and `value` points to `size_bytes` that outlive the call.
+        let status = unsafe {
+            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value.cast(), size_bytes)
+        };
+        if status != 0 {
+            // A kernel before 6.15, or one with 100 ticks a second, keeps its defaults.
+            return;
+        }
+    }
+}
+
 /// A socket during its handshake. Reads share one deadline, so a trickle of bytes cannot prolong it.
 struct Handshake<'a> {
     config: &'a TransportConfig,
@@ -260,6 +283,8 @@ impl<'a> Handshake<'a> {
         // On some systems an accepted socket inherits the listener's non-blocking mode.
         socket.set_nonblocking(false)?;
         socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        shorten_retransmission_timeout(&socket);
         Ok(Self { config, socket, deadline: Instant::now() + config.handshake_timeout })
     }
 

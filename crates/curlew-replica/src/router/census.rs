@@ -112,7 +112,7 @@ impl Comparison {
         for (id, health) in &mut gateways {
             health.is_withdrawn |= get_previous(id).verdict == HealthVerdict::Withdraw;
         }
-        self.update_common_delay(elapsed, &gateways);
+        let common_delay = self.update_common_delay(elapsed, &gateways);
 
         // A gateway that has withdrawn precedes any that is slower, because its clients have already moved.
         gateways.sort_by_key(|(_, health)| !health.is_withdrawn);
@@ -122,7 +122,7 @@ impl Comparison {
             let delay = Duration::from_micros(health.excess_delay_us.unwrap_or(0));
             let is_slower = health.is_slow
                 && delay >= MIN_EXCESS_DELAY
-                && is_clearly_slower(delay, self.common_delay * 2);
+                && common_delay.is_some_and(|common_delay| is_clearly_slower(delay, common_delay * 2));
             let period =
                 CONFIRMATION_PERIOD * if health.is_withdrawn { 1 } else { self.backoff.get_next_factor(now) };
             let slow_duration = match is_slower {
@@ -143,12 +143,18 @@ impl Comparison {
         }
     }
 
-    fn update_common_delay(&mut self, elapsed: Duration, gateways: &[(u64, GatewayHealth)]) {
+    /// Returns the new `common_delay`, unless all serving gateways are idle.
+    fn update_common_delay(
+        &mut self,
+        elapsed: Duration,
+        gateways: &[(u64, GatewayHealth)],
+    ) -> Option<Duration> {
         let serving = gateways.iter().filter(|(_, health)| !health.is_withdrawn);
         let delays_us = Vec::from_iter(serving.filter_map(|(_, health)| health.excess_delay_us));
         let delay_us = delays_us.get((delays_us.len() / WITHDRAWAL_DIVISOR).max(1)).or(delays_us.first());
         let decayed = self.common_delay.mul_f64((-elapsed.div_duration_f64(COMMON_DELAY_HALF_LIFE)).exp2());
         self.common_delay = decayed.max(Duration::from_micros(delay_us.copied().unwrap_or(0)));
+        delay_us.map(|_| self.common_delay)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Detects that a shard's paths to all nodes have become slower than they were, which points at the gateway's machine.
+//! Detects that a shard's paths to all nodes, or to its clients, have become slower than they were.
 //!
 //! The leader compares that with the other gateways, and lets a slow gateway *withdraw*: it reports that it is not
 //! ready, and advises its clients to move. See `journal/slow-gateways.md`.
@@ -29,6 +29,8 @@ pub(crate) struct HealthMonitor {
     baselines: BTreeMap<NodeName, (Duration, Duration)>,
     /// The mean of the baselines, and the mean delay beyond them, unless the shard is idle.
     measurement: Option<(Duration, Duration)>,
+    /// The excess delay of the paths to the clients.
+    client_delay: Duration,
     has_slow_path: bool,
     degraded_until: Duration,
     withdrawn_until: Duration,
@@ -64,11 +66,15 @@ impl HealthMonitor {
             let (excess, baseline) = paths
                 .iter()
                 .fold(Default::default(), |sum: (Duration, Duration), path| (sum.0 + path.0, sum.1 + path.1));
-            (baseline / paths.len() as u32, excess / paths.len() as u32 + timer_delay)
+            (baseline / paths.len() as u32, excess / paths.len() as u32 + timer_delay + self.client_delay)
         });
         if self.is_slow() {
             self.degraded_until = now + RECOVERY_REPORT_DURATION;
         }
+    }
+
+    pub(super) fn set_client_delay(&mut self, delay: Duration) {
+        self.client_delay = delay;
     }
 
     fn is_slow(&self) -> bool {

@@ -132,6 +132,10 @@ impl Upstream {
         self.health.handle_verdict(now, verdict);
     }
 
+    pub fn set_client_delay(&mut self, delay: Duration) {
+        self.health.set_client_delay(delay);
+    }
+
     pub fn is_embedded(&self) -> bool {
         self.is_embedded
     }

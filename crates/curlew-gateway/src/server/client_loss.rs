@@ -1,0 +1,154 @@
+//! Measures the packet loss on the paths to a gateway's clients, against its own past. See `journal/slow-gateways.md`.
+//!
+//! Each shard reads the kernel's counters of some sockets before a write, and again after a retransmission timeout.
+
+use std::collections::{HashSet, VecDeque};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::tcp_info::{TcpInfo, read_tcp_info};
+use crate::core::ConnectionId;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(100);
+const SAMPLES_PER_ROUND: usize = 48;
+const SAMPLE_DURATION: Duration = Duration::from_millis(400);
+const WINDOW_DURATION: Duration = Duration::from_secs(3);
+/// The time constant of the baseline's moving average.
+const BASELINE_DURATION: Duration = Duration::from_secs(600);
+/// Chance alone exceeds twice the expected number of lossy clients by this many in about one window of a million.
+const CLIENT_COUNT_MARGIN: f64 = 8.0;
+/// The excess delay that lossy paths count as. It is what a quiet connection waits for a lost segment.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+
+struct Sample {
+    ended_at: Instant,
+    descriptor: RawFd,
+    segment_count: u32,
+    has_loss: bool,
+}
+
+/// The samples of all shards of a gateway.
+#[derive(Default)]
+pub(super) struct LossWindow {
+    samples: VecDeque<Sample>,
+    /// Decaying sums of the samples that have left the window.
+    past_segment_count: f64,
+    past_loss_count: f64,
+    updated_at: Option<Instant>,
+}
+
+impl LossWindow {
+    /// Returns whether clearly more clients lose segments than did before. A client counts once, however much it loses.
+    fn detect_excess_loss(&mut self, now: Instant) -> bool {
+        let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
+        let weight = (-elapsed.div_duration_f64(BASELINE_DURATION)).exp();
+        self.past_segment_count *= weight;
+        self.past_loss_count *= weight;
+        while let Some(sample) = self.samples.pop_front_if(|sample| now >= sample.ended_at + WINDOW_DURATION)
+        {
+            self.past_segment_count += f64::from(sample.segment_count);
+            self.past_loss_count += f64::from(sample.has_loss);
+        }
+        let segment_count: f64 = self.samples.iter().map(|sample| f64::from(sample.segment_count)).sum();
+        let lossy_descriptors: HashSet<RawFd> =
+            self.samples.iter().filter(|sample| sample.has_loss).map(|sample| sample.descriptor).collect();
+        // The added loss makes a short past predict a high rate.
+        let expected_count = segment_count * (self.past_loss_count + 1.0) / (self.past_segment_count + 1.0);
+        lossy_descriptors.len() as f64 > 2.0 * expected_count + CLIENT_COUNT_MARGIN
+    }
+}
+
+/// One shard's samples in progress.
+pub(super) struct LossSampler {
+    window: Arc<Mutex<LossWindow>>,
+    /// Each with its end time, and the counters at its start.
+    pending: VecDeque<(ConnectionId, Duration, TcpInfo)>,
+    remaining_count: usize,
+    next_round_at: Duration,
+}
+
+impl LossSampler {
+    pub fn new(window: Arc<Mutex<LossWindow>>) -> Self {
+        Self { window, pending: VecDeque::new(), remaining_count: 0, next_round_at: Duration::ZERO }
+    }
+
+    /// Starts a sample of connection `id`, which is about to be written, unless the round has all its samples.
+    pub fn record_write<'a>(
+        &mut self,
+        now: Duration,
+        id: ConnectionId,
+        find_socket: impl FnOnce() -> Option<BorrowedFd<'a>>,
+    ) {
+        let Some(remaining_count) = self.remaining_count.checked_sub(1) else { return };
+        self.remaining_count = remaining_count;
+        if self.pending.iter().all(|(other_id, ..)| *other_id != id)
+            && let Some(info) = find_socket().and_then(read_tcp_info)
+        {
+            self.pending.push_back((id, now + SAMPLE_DURATION, info));
+        }
+    }
+
+    /// Ends the due samples, and returns the excess delay of the gateway's clients, if a round is due.
+    pub fn finish_round<'a>(
+        &mut self,
+        now: Duration,
+        find_socket: impl Fn(ConnectionId) -> Option<BorrowedFd<'a>>,
+    ) -> Option<Duration> {
+        if now < self.next_round_at {
+            return None;
+        }
+        (self.remaining_count, self.next_round_at) = (SAMPLES_PER_ROUND, now + ROUND_INTERVAL);
+        let (mut samples, ended_at) = (Vec::new(), Instant::now());
+        while let Some((id, _, start)) = self.pending.pop_front_if(|(_, ends_at, _)| now >= *ends_at) {
+            let Some(socket) = find_socket(id) else { continue };
+            samples.extend(read_tcp_info(socket).map(|end| Sample {
+                ended_at,
+                descriptor: socket.as_raw_fd(),
+                segment_count: end.sent_segment_count.wrapping_sub(start.sent_segment_count),
+                has_loss: end.retransmission_count.wrapping_sub(start.retransmission_count)
+                    > end.duplicate_count.wrapping_sub(start.duplicate_count),
+            }));
+        }
+        let mut window = self.window.lock();
+        window.samples.extend(samples.into_iter().filter(|sample| sample.segment_count > 0));
+        Some(if window.detect_excess_loss(Instant::now()) { RETRANSMISSION_TIMEOUT } else { Duration::ZERO })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Samples one segment to each of 1,000 clients a second, and returns the first second with an excess.
+    fn find_excess_time_s(has_loss: impl Fn(u64, u64) -> bool) -> Option<u64> {
+        let (mut window, start) = (LossWindow::default(), Instant::now());
+        (0..60).find(|&time_s| {
+            let ended_at = start + Duration::from_secs(time_s);
+            window.samples.extend((0..1000).map(|index| Sample {
+                ended_at,
+                descriptor: index as RawFd,
+                segment_count: 1,
+                has_loss: has_loss(time_s, index),
+            }));
+            window.detect_excess_loss(ended_at)
+        })
+    }
+
+    #[test]
+    fn new_loss_of_one_percent_is_an_excess() {
+        assert_eq!(find_excess_time_s(|time_s, index| time_s >= 30 && index % 100 == time_s), Some(30));
+    }
+
+    #[test]
+    fn constant_loss_is_no_excess() {
+        assert_eq!(find_excess_time_s(|time_s, index| index % 20 == time_s % 20), None);
+    }
+
+    #[test]
+    fn a_few_clients_that_lose_every_segment_are_no_excess() {
+        assert_eq!(find_excess_time_s(|time_s, index| time_s >= 30 && index < 5), None);
+    }
+}
