@@ -96,7 +96,9 @@ impl LocalCluster {
         let directory = ClusterDirectory::open(config.directory.as_deref())?;
         let ports = directory.reserve_ports(config.node_count, config.first_client_port)?;
         let group = Arc::new(ProcessGroup::new(&config.binary)?);
-        let tls_files = config.has_tls.then(|| TlsFiles::generate(&directory.path)).transpose()?;
+        let addresses = config.hosts.values().map(|host| host.address.to_string());
+        let tls_files =
+            config.has_tls.then(|| TlsFiles::generate_with_names(&directory.path, addresses)).transpose()?;
         let create_node = |(index, NodePorts { client, peer }): (usize, NodePorts)| {
             let mut node =
                 ServerProcess::new(format!("n{}", index + 1), client, &directory.path, group.clone());

@@ -17,8 +17,16 @@ pub struct TlsFiles {
 impl TlsFiles {
     /// Writes a new certificate and key to `directory`, in place of any earlier ones.
     pub fn generate(directory: &Path) -> Result<Self, LaunchError> {
-        let pair = rcgen::generate_simple_self_signed(["localhost".to_owned(), "127.0.0.1".to_owned()])
-            .expect("the names are valid");
+        Self::generate_with_names(directory, std::iter::empty())
+    }
+
+    /// As [`Self::generate`], but the certificate is also valid for `extra_names`.
+    pub(crate) fn generate_with_names(
+        directory: &Path,
+        extra_names: impl Iterator<Item = String>,
+    ) -> Result<Self, LaunchError> {
+        let names = ["localhost", "127.0.0.1"].map(String::from).into_iter().chain(extra_names);
+        let pair = rcgen::generate_simple_self_signed(Vec::from_iter(names)).expect("the names are valid");
         let files = Self {
             certificate_file: directory.join("tls-cert.pem"),
             key_file: directory.join("tls-key.pem"),

@@ -4,6 +4,8 @@
 mod injector;
 #[cfg(target_os = "linux")]
 mod network;
+#[cfg(target_os = "linux")]
+mod slow_disk;
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -21,7 +23,7 @@ pub struct SlowMachine {
     /// The slow server [default: leader].
     #[arg(long, value_name = "ROLE", conflicts_with = "url")]
     pub target: Option<SlowTarget>,
-    /// `delay=MS` of sent packets, `loss=PERCENT` of all packets, `bandwidth` (half of the need), `mtu` (a black hole) or `cpu` (a tenth) [default: delay=50].
+    /// `delay=MS` of sent packets, `loss=PERCENT` of all packets, `bandwidth` (half of the need), `mtu` (a black hole), `cpu` (a tenth) or `sync` (200 ms each) [default: delay=50].
     #[arg(long, value_name = "FAULT", conflicts_with = "url")]
     pub fault: Option<SlowFault>,
 }
@@ -36,6 +38,8 @@ pub enum SlowTarget {
     Follower,
     /// The standalone gateway that sends the most bytes.
     Gateway,
+    /// The largest minority of the nodes that includes the leader, and a third of the gateways. Clients use TLS.
+    Zone,
 }
 
 /// What makes a machine slow.
@@ -47,6 +51,8 @@ pub enum SlowFault {
     HalfBandwidth,
     /// Its process runs for a tenth of the time.
     TenthOfCpu,
+    /// Each sync of its disk takes 200 ms.
+    SlowSyncs,
 }
 
 /// What the network does to one host's packets.
@@ -82,7 +88,12 @@ impl FromStr for SlowFault {
             ("mtu", None) => Self::Packets(PacketFault::MaxPacketBytes(BLACK_HOLE_MAX_BYTES)),
             ("bandwidth", None) => Self::HalfBandwidth,
             ("cpu", None) => Self::TenthOfCpu,
-            _ => return Err("expected delay=MS up to 10000, loss=PERCENT up to 100, bandwidth, mtu or cpu"),
+            ("sync", None) => Self::SlowSyncs,
+            _ => {
+                return Err(
+                    "expected delay=MS up to 10000, loss=PERCENT up to 100, bandwidth, mtu, cpu or sync",
+                );
+            }
         })
     }
 }
