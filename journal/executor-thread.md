@@ -21,6 +21,18 @@ More speculation cannot close that. By calculation, with 1,600 records between a
 
 Neither can [direct execution](direct-execution.md), which was again not built. The overlay's own functions take 6% of a serial transfer, and under 3% of a write of `national`, without their calls of `memmove` and `memcmp`.
 
+## `national` and `max-writes`
+
+The 9 to 11 µs of a write are the cost of a serial run, which most calls get while under 1.5 ms of work is queued. Under a backlog the workers take over, so that figure is not the limit of the rate.
+
+| `national --link-load --tasks 200000 --nodes 3` | Writes a second | Executor busy | Speculators, cores |
+|---|--:|--:|--:|
+| 211b4730, `--scale 0.2 --multiple 3 --rows 1000000 --duration-s 14` | 87,000 | 69 to 87% | 0.4 to 0.6 |
+| b051396d, `--scale 0.1 --multiple 10 --rows 600000 --duration-s 10`, two runs | 120,000 and 122,000 of 145,000 | 58 to 71% | 1.0 to 1.3 |
+
+The shares omit the leader's death. In the second row the machine was saturated, and over 200,000 writes failed in each run, so the executor's own limit remains unmeasured. An eighth of that lead gave 108,000 in one run.
+One run of `max-writes --writes-per-s 150000 --rows 1000000 --tasks 200000 --connections 15000 --duration-s 6`, with five nodes, reached 75,000 a second with 321,675 failed writes, and missed its target.
+
 ## Changes
 
 `curlew-bench transfer --duration-s 4 --nodes 3`, alternately, in thousands a second, built without LTO:
@@ -39,14 +51,14 @@ The builds also differ by the commits between them, and the ranges overlap.
 
 ## Tried and not kept
 
-**Fat LTO with one codegen unit** gains more than either change. 211b4730, alternately, on a busier machine:
+**Fat LTO with one codegen unit** gained 13 to 19% on hot keys. 211b4730, alternately, on a busier machine:
 
 | Thousands of transfers a second | Uniform | Zipf |
 |---|---|---|
 | An earlier release build | 215, 209, 232 | 106, 108, 115 |
 | `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` | 223, 251, 236 | 121, 128, 131 |
 
-That build took 21 minutes with six jobs, and 38 minutes of CPU time, which every `cargo install` would pay. It suits prebuilt binaries, but no test suite has run on it. The first row's LTO setting was not checked.
+That build took 21 minutes with six jobs, and 38 minutes of CPU time, which every `cargo install` would pay. It suits prebuilt binaries, but no test suite has run on it. The first row's LTO setting was not checked, so part of the gain may be that of thin LTO.
 
 **A deeper pipeline for tasks** only delays calls. `timer-burst --rows 1000000 --tasks 400000 --connections 10000 --calls-per-s 5000 --duration-s 21 --nodes 3`, with runs that started 8 s apart:
 
