@@ -66,6 +66,7 @@ then, and [the manual](../docs/README.md) describes it as it is. The files in [b
 - [Running slow mutations on workers](slow-mutations.md)
 - [One table of calls](table-of-calls.md)
 - [The leader's path: batched steps and paced rounds](leader-path.md)
+- [What limits the executor's thread](executor-thread.md)
 - [Keeping a burst of tasks from delaying other work](task-bursts.md)
 - [Cron follows Vixie's rule for the day and the weekday](cron-day-rule.md)
 - [Pausing a procedure or task](pausing.md)
