@@ -51,14 +51,14 @@ The builds also differ by the commits between them, and the ranges overlap.
 
 ## Tried and not kept
 
-**Fat LTO with one codegen unit** gained 13 to 19% on hot keys. 211b4730, alternately, on a busier machine:
+**Fat LTO with one codegen unit** gained 13 to 19% on hot keys over no LTO. 211b4730, alternately, on a busier machine:
 
 | Thousands of transfers a second | Uniform | Zipf |
 |---|---|---|
-| An earlier release build | 215, 209, 232 | 106, 108, 115 |
+| Incremental, without LTO | 215, 209, 232 | 106, 108, 115 |
 | `CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` | 223, 251, 236 | 121, 128, 131 |
 
-That build took 21 minutes with six jobs, and 38 minutes of CPU time, which every `cargo install` would pay. It suits prebuilt binaries, but no test suite has run on it. The first row's LTO setting was not checked, so part of the gain may be that of thin LTO.
+That build took 21 minutes with six jobs, and 38 minutes of CPU time, which every `cargo install` would pay. It suits prebuilt binaries, but no test suite has run on it. Releases already use thin LTO, which was not compared and may give most of that gain.
 
 **A deeper pipeline for tasks** only delays calls. `timer-burst --rows 1000000 --tasks 400000 --connections 10000 --calls-per-s 5000 --duration-s 21 --nodes 3`, with runs that started 8 s apart:
 
