@@ -49,6 +49,8 @@ pub(crate) struct Leadership {
     confirmed_round: u64,
     /// A time on this node's clock at or after which a majority followed a leader.
     majority_proof_at: Option<Duration>,
+    /// The next value of `majority_proof_at`, which waits for this term's first commit.
+    pending_proof_at: Option<Duration>,
     followers: BTreeMap<RaftId, Follower>,
     /// When the newest proposal arrived, on this node's clock.
     proposed_at: Option<Duration>,
@@ -119,7 +121,7 @@ impl Leadership {
         let (term, generation_start_index) = (group.get_term(), group.get_log().get_last_index());
         let leadership = Self { term, started_at: run_time, election_timeout, ..Self::default() };
         Self {
-            majority_proof_at,
+            pending_proof_at: majority_proof_at,
             generation_start_index,
             placement: Placement::new(run_time, succession),
             ..leadership
@@ -227,6 +229,7 @@ impl Leadership {
             }
             _ => group.step(sender.id, self.term, message),
         }
+        self.publish_majority_proof(group);
         if let Some(handover) =
             self.handover.filter(|running| is_acknowledgement && running.successor_id == sender.id)
         {
@@ -273,9 +276,17 @@ impl Leadership {
         if round > self.confirmed_round && group.is_leader() {
             self.confirmed_round = round;
             if !group.get_membership().is_forming() {
-                self.majority_proof_at = self.majority_proof_at.max(Some(Duration::from_micros(round)));
+                self.pending_proof_at = self.pending_proof_at.max(Some(Duration::from_micros(round)));
+                self.publish_majority_proof(group);
             }
         }
+    }
+
+    /// A node with a proof serves its state as current. Until an entry of its own term commits, a leader's commit index
+    /// may lack entries that its predecessor acknowledged.
+    fn publish_majority_proof(&mut self, group: &RaftGroup) {
+        let proof_at = self.pending_proof_at.take_if(|_| group.has_committed_in_term());
+        self.majority_proof_at = self.majority_proof_at.max(proof_at);
     }
 
     /// Returns whether `id` is this leader, or a follower that has acknowledged something lately.
@@ -354,6 +365,7 @@ impl Leadership {
 
     /// Sends each follower its new entries, or else the new commit index. Starts a round if a read waits for one.
     pub fn replicate_log(&mut self, context: &mut Context, group: &mut RaftGroup) {
+        self.publish_majority_proof(group);
         let round = self.round;
         for id in list_follower_ids(group) {
             let replication = &mut self.followers.entry(id).or_default().replication;

@@ -7,7 +7,7 @@ use super::{accept_job, ms, run_scenario};
 use crate::application::{FIELD_VERSION, INDEX_VERSION, JOB_COUNT, Mutation};
 use crate::check::{WatchResult, WatchedCall, WatchedQuery};
 use crate::coverage::Path;
-use crate::host::ThreadKind;
+use crate::host::{Exit, ThreadKind};
 use crate::network::Closure;
 use crate::random::Draw;
 use crate::world::{HostId, World};
@@ -235,5 +235,33 @@ fn the_watches_of_a_cut_off_node_stop_being_live() {
             (Some(Ok(Value::Null)), false)
         );
         world.open_routes(&routes);
+    });
+}
+
+#[test]
+fn watches_stop_being_live_under_a_new_leader_that_cannot_commit() {
+    run_scenario(|world, [leader, successor, follower]| {
+        let watches =
+            [successor, follower].map(|gateway| world.start_watches(gateway, 0, [WatchedQuery::GetJob])[0]);
+        // Only `successor` gets the entry, and it does not learn of the commit.
+        world.close_routes(&[(leader, follower)], Closure::Drop);
+        world.stall_threads(successor, &ThreadKind::DISK, ms(50));
+        let call = world.start_mutation(leader, accept_job(0, 7));
+        world.wait_for_proposal(leader);
+        world.run_for(ms(10));
+        world.close_routes(&[(leader, successor)], Closure::Drop);
+        assert_eq!(world.wait_for_commit(call), None);
+        world.restart_process(leader, Exit::PowerLoss, ms(8_000));
+        world.step_until("the successor leads", |world| world.find_leader() == Some(successor));
+        // `follower` still answers heartbeats.
+        world.stall_threads(follower, &ThreadKind::DISK, ms(5_000));
+        world.run_for(ms(4_000));
+        for watch in watches {
+            assert_eq!(
+                (world.get_watch_result(watch), world.is_watch_live(watch)),
+                (Some(Ok(Value::Null)), false)
+            );
+        }
+        world.open_routes(&[(leader, follower), (leader, successor)]);
     });
 }
