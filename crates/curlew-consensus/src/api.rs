@@ -109,6 +109,10 @@ pub struct Status {
     /// The cluster of which it is a member. On a directory that `--peers` contradicts, it is a random id, so that the
     /// node's gateway and its peers all take it for a node of another cluster.
     pub cluster_id: Option<u64>,
+    /// The epoch of its own data, which `membership` may not show.
+    pub data_epoch: Option<curlew_types::Epoch>,
+    /// Whether it has a seal, which the `role` of a removed or rejoining node does not show.
+    pub has_seal: bool,
     /// The last entry of its log that it knows to be committed.
     pub commit_index: LogIndex,
     /// The highest commit index that it has heard from a leader, or its own.

@@ -30,6 +30,8 @@ pub(crate) fn build_status(node: &Node) -> Status {
     let cluster_id = membership.find_cluster_id(&context.config.name);
     Status {
         cluster_id: if may_serve { cluster_id } else { Some(context.sender.boot_id) },
+        data_epoch: node.get_own_history().map(|history| Epoch(history.epoch)),
+        has_seal: node.seal.is_sealed(),
         role: get_role(node),
         leader: node.get_leader_name(),
         term: Term(group.get_term()),

@@ -1,6 +1,7 @@
 //! Plants bugs in a copy of the workspace, one at a time, to show that the simulator catches them.
 
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -10,6 +11,8 @@ use crate::planted_bugs::{BUGS, Bug};
 
 /// What the simulator's build reads. Other directories, such as `target`, are not copied.
 const COPIED_PATHS: [&str; 5] = ["Cargo.toml", "Cargo.lock", "console", "crates", "sdk"];
+/// SIGABRT and SIGSEGV.
+const CRASH_SIGNALS: [i32; 2] = [6, 11];
 
 fn get_workspace_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -62,6 +65,10 @@ fn run_with_bug(
         .args(["--count", &seed_count.to_string(), "--threads", &thread_count.to_string()])
         .output()
         .context("cannot run cargo")?;
+    // `cargo run` replaces itself with the simulator, which a bug in unsafe code can crash before it reports a seed.
+    if output.status.signal().is_some_and(|signal| CRASH_SIGNALS.contains(&signal)) {
+        return Ok(Some(format!("the simulator crashed with {}", output.status)));
+    }
     let report = String::from_utf8_lossy(&output.stdout);
     ensure!(
         report.contains("seeds passed"),

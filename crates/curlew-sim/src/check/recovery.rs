@@ -124,7 +124,11 @@ impl World {
         let node = self.get_node_record(host);
         node.seal = None;
         if epoch == Epoch::default() {
-            *node = NodeRecord::default();
+            // A later rollback can restore an image from before the wipe.
+            *node = NodeRecord {
+                earlier_epochs: std::mem::take(&mut node.earlier_epochs),
+                ..NodeRecord::default()
+            };
         } else if is_damaged && node.earlier_epochs.contains(&epoch) {
             (node.epoch, node.awaiting_epochs) = (Some((epoch, now)), Vec::new());
         }
@@ -150,7 +154,7 @@ impl World {
         self.checker.coverage.record_if(!lost_hosts.is_empty(), Path::MembersLeftOut);
         // The command also seals the members of its members' epochs, which `member add` then lets in.
         for host in self.get_nodes().filter(|host| list_members(membership).all(|member| member != *host)) {
-            if self.is_sealed(host) {
+            if self.read_status(host).is_some_and(|status| status.has_seal) {
                 self.get_node_record(host).awaiting_epochs.push(epoch);
             }
         }
@@ -191,7 +195,11 @@ impl World {
         let (now, is_first) = (self.now, self.servers[host].get_status().is_none());
         let node = self.get_node_record(host);
         if status.role == Role::Sealed && node.seal.is_none() {
-            let epoch = node.epoch.map_or(status.membership.get_epoch(), |(epoch, _)| epoch);
+            let epoch = node
+                .epoch
+                .map(|(epoch, _)| epoch)
+                .or(status.data_epoch)
+                .unwrap_or(status.membership.get_epoch());
             node.seal = Some((now, epoch));
             node.known_members = list_members(&status.membership).collect();
             if !is_first {
@@ -212,8 +220,7 @@ impl World {
                 && !membership.is_forming()
                 && !self.checker.includes_epoch(epoch, other)
         };
-        // A node with a damaged log and no checkpoint has an epoch that its status does not show.
-        if (epoch != Epoch::default() || self.checker.has_lost_members())
+        if epoch != Epoch::default()
             && (self.checker.has_unretired_epoch(epoch) || statuses.any(is_unretired))
         {
             return self.checker.coverage.record(Path::SealedBesideNewEpoch);
@@ -222,11 +229,13 @@ impl World {
         // A stalled driver reports its seal late.
         let process = self.servers[host].process.as_ref().expect("the node is running");
         let since = self.now.saturating_sub(MAX_COMMAND_DELAY);
-        let is_late = process.disturbed_until > since;
+        let late_since = (process.disturbed_until > since)
+            .then(|| process.disturbed_since.saturating_sub(MAX_COMMAND_DELAY));
         let effect = format!("n{host} is sealed at {:?}", self.now);
         self.checker.recovery.commands.require_cause(effect, |command| {
             let may_seal =
                 matches!(command.request, AdminRequest::Recover { .. }) || is_readmission_of(command, host);
+            let is_late = late_since.is_some_and(|time| command.was_running_since(time));
             may_seal && (is_late || (command.was_running_since(since) && !command.has_succeeded))
         });
     }

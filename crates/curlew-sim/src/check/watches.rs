@@ -157,20 +157,26 @@ impl WatchCheck {
 
     /// Checks how long the watch has missed a commit. That counts only while it `claims_currency`.
     pub fn check_staleness(&mut self, checker: &Checker, now: Duration, claims_currency: bool) {
+        let is_included = |cursor: &Cursor| {
+            self.result.is_some() && checker.includes_floor(self.floor, ReadFloor(Some(*cursor)))
+        };
         let is_missed = |cursor: &Cursor| {
-            cursor.position.seq.0 > 0
-                && !(self.result.is_some() && checker.includes_floor(self.floor, ReadFloor(Some(*cursor))))
-                && {
-                    let rows = checker.get_rows(*cursor);
-                    self.call.predict_refusal(rows).is_some() || !self.matches_rows(rows)
-                }
+            cursor.position.seq.0 > 0 && {
+                let rows = checker.get_rows(*cursor);
+                self.call.predict_refusal(rows).is_some() || !self.matches_rows(rows)
+            }
         };
         // The members that a recovery has left out may go on in their own epoch.
         let is_owed = |cursor: &Cursor| {
             !checker.has_lost_members() || self.floor.0.is_some_and(|floor| floor.epoch == cursor.epoch)
         };
-        let missed =
-            checker.commit_order.iter().copied().rfind(is_owed).filter(|_| claims_currency).filter(is_missed);
+        let missed = checker
+            .commit_order
+            .iter()
+            .copied()
+            .rfind(|cursor| is_owed(cursor) && !is_included(cursor))
+            .filter(|_| claims_currency)
+            .filter(is_missed);
         self.missed_commit = missed.map(|cursor| self.missed_commit.unwrap_or((now, cursor)));
         if let Some((since, cursor)) = self.missed_commit {
             assert!(

@@ -81,7 +81,5 @@ impl World {
             }
             world.are_members_ready()
         });
-        // A copy from an interrupted attempt is of another cluster, which a rollback cannot produce.
-        self.faults.images.clear();
     }
 }

@@ -19,7 +19,7 @@ pub(crate) struct Guest {
     /// Where its current socket's stream started, once it has.
     pub joined_seq: Option<Seq>,
     pub left_count: usize,
-    /// The rooms whose `left` notices must follow its current socket's gap notice at once.
+    /// The rooms whose `left` notices must follow its current socket's gap notice at once, in any order.
     pub due_left_rooms: Vec<RoomAddress>,
     /// The rooms of its current socket's last gap notice before `joined`.
     pub resume_gap_rooms: Vec<RoomAddress>,
@@ -54,8 +54,9 @@ impl World {
         let Some(guest) = &mut listener.guest else { return false };
         let room = data["room"].as_str().unwrap_or_default();
         let has_gap = !guest.due_left_rooms.is_empty();
+        let due_count = guest.due_left_rooms.extract_if(.., |due_room| **due_room == *room).count();
         assert!(
-            !has_gap || (name == "left" && *guest.due_left_rooms.remove(0) == *room),
+            !has_gap || (name == "left" && due_count == 1),
             "F1: a gap notice for a room that the guest keeps, although no event has expired"
         );
         let parse_gap_rooms =

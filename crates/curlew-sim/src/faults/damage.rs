@@ -16,11 +16,15 @@ use crate::host::{Exit, Server, parse_host};
 use crate::random::Draw;
 use crate::world::{HostId, World, trace};
 
+/// How long the operator lets a node run on another cluster's disk.
+const FOREIGN_DISK_WIPE_DELAY: Duration = Duration::from_secs(20);
+
 impl World {
     /// Notes the nodes that have recovered, and now and then copies a node's files for a rollback.
     pub fn update_fault_budget(&mut self) {
         self.adopt_recovered_members();
         self.readmit_sealed_member();
+        self.wipe_interrupted_restore();
         let servers = &self.servers;
         self.faults.damaged_since.retain(|&host, damaged_at| {
             let is_restarted =
@@ -77,6 +81,23 @@ impl World {
             let request = AdminRequest::ReadmitMember { name: self.servers[host].name.clone() };
             let gateway = self.random.draw_item(&self.faults.members);
             self.send_admin_request(gateway, request, |world, _| world.faults.is_readmitting = false);
+        }
+    }
+
+    /// A node that was rolled back to an interrupted restore holds another cluster, so the operator empties it.
+    fn wipe_interrupted_restore(&mut self) {
+        let get_cluster_id = |host: HostId| self.servers[host].get_status()?.cluster_id;
+        let leader =
+            self.find_leader().filter(|&host| self.checker.is_restored() && !self.faults.is_damaged(host));
+        let Some(cluster_id) = leader.and_then(get_cluster_id) else { return };
+        let needs_wipe = |&host: &HostId| {
+            get_cluster_id(host).is_some_and(|id| id != cluster_id)
+                && self.read_clocks(host).monotonic > FOREIGN_DISK_WIPE_DELAY
+        };
+        if let Some(host) = self.faults.damaged_since.keys().copied().find(needs_wipe) {
+            trace!(self, "wiping n{host}, which holds an interrupted restore");
+            self.restart_process(host, Exit::PowerLoss, Duration::from_millis(50));
+            self.servers[host].disk.wipe();
         }
     }
 

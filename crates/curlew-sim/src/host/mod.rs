@@ -64,6 +64,8 @@ pub(crate) struct Process {
     pub replica: Option<Replica>,
     /// When the last pause, stall or slowdown of any of its threads ends.
     pub disturbed_until: Duration,
+    /// When the series of overlapping faults that ends at `disturbed_until` began.
+    pub disturbed_since: Duration,
     pub is_shutting_down: bool,
     threads: [Thread; ThreadKind::ALL.len()],
 }
@@ -164,6 +166,7 @@ impl World {
             gateway: self.create_gateway(host, is_node),
             replica: is_node.then(|| self.create_replica(host)),
             disturbed_until: self.now,
+            disturbed_since: self.now,
             is_shutting_down: false,
             threads: Default::default(),
         });

@@ -101,6 +101,9 @@ impl World {
     ) {
         let until = self.now + duration;
         let Some(process) = &mut self.servers[host].process else { return };
+        if process.disturbed_until < self.now {
+            process.disturbed_since = self.now;
+        }
         process.disturbed_until = process.disturbed_until.max(until);
         for &kind in kinds {
             let deadline = select_deadline(&mut process.threads[kind as usize]);
