@@ -32,3 +32,17 @@ allocator's purge delay. That is about the log's retention, so it is probably th
 
 A longer delay would only make the stall rarer, so a node no longer purges. The next run of ten minutes had no unplanned election. A node's largest
 size rose from 12.8–13.0 GB to 13.1 GB, with the reserve. The cost is that the heap never shrinks after a burst, and the trees cannot use what it holds.
+
+## The heap's share of a small node
+
+One run each of `curlew-bench peak --rows 2000000 --nodes 1 --connections 15000 --calls-per-s 10000 --gateways 1 --duration-s 6`, on a shared 32-core Xeon virtual machine, with the mappings from `/proc/PID/smaps`:
+
+| | Resident, MB | The allocator's arenas | The trees' segments | Threads |
+|---|--:|--:|--:|--:|
+| 46df65c | 1,266 | 841 | 365 | 88 |
+| 211b4730 | 1,386 | 958 | 365 | 100 |
+| The same with `MIMALLOC_ALLOW_THP=0` | 902 | | | |
+
+So the growth since 46df65c is all heap, and not cells or the history. It is about 10 MB for each of the 12 new threads, nine of which hold an interpreter. That threads are the cause is an inference.
+Huge pages make a third of the node resident without being used. **The growth is not fixed.** The allocator's switch also takes huge pages from the trees, and its cost in throughput was not measured.
+The next steps are to start the workers of live queries at the first watch, and to compare a heap without huge pages beside trees that keep them.

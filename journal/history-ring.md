@@ -45,3 +45,16 @@ That is a calculation: no run at full scale was made.
 ## Result
 
 See [the steps' measurements](state-in-place.md#measurements). In a profile of all nodes' peer loops and appliers under `national`, appending events is 2.6% of the samples.
+
+## Floods, again
+
+The quarter above confused two things. A rewrite repays its copy if the hot room has much of *that segment*, whatever its share of the whole history. So each closed segment now knows its *dominant* room, which has a quarter of it.
+A room is evicted from once its bytes in the segments that it dominates pass a 256th of the limit. Requiring several segments keeps one unlucky sample from selecting an ordinary room.
+In `flood_into_a_full_history_evicts_under_a_hundredth_of_the_other_rooms_events`, the other rooms keep over 99% of their count. A flood that is spread over more than four rooms still falls under the rule of a quarter.
+The added time of applying was not measured.
+
+## Verifying events
+
+A running hash of all emitted events would be replicated exactly, but it would cover what was applied and not what is stored, and every event would pay for it. Agreeing on a floor first would need a second round.
+So each node hashes its stored events in windows of the last 1, 2, 3 and more records, each an eighth longer, as far as it has removed none. `curlew verify` compares the longest window that all have.
+That covers about 8/9 or more of the common records, costs applying nothing and changes no format. A hot room's eviction ends the windows too, so during a flood only the latest events are compared.

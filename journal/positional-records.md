@@ -57,3 +57,26 @@ Leaving out one part at a time, in batches of 100 with LZ4, attributes 65 bytes 
 
 The third run of zstd was also slower in threads that do not compress, so its cost is probably nearer to the other two. LZ4 stays: zstd misses the budget too, adds a C library, and works on the driver's thread.
 At 145,000 writes a second, LZ4 needs 25 MB/s of a flow's 50. Reconsider zstd if a link becomes the bottleneck, as to another region.
+
+## Why the format stays
+
+A throwaway script encoded 23,082 dispatch records and 24,401 of `national` again, from the logs of nodes that kept up. They have 303 and 286 bytes, in batches of about 100.
+*Relative* leaves out the sequence number, the record's time and the session's marks, and shortens the send time, so it is a lower bound. *Split* also keeps the random session ids from the compressor.
+Times are the CPU time of the C libraries through Python for the present encoding, in one run on a shared 32-core Xeon virtual machine.
+
+```sh
+curlew-bench peak --link-load --calls-per-s 250000 --rows 1000000 --tasks 200000 --connections 100000 --duration-s 7 --nodes 3
+curlew-bench national --link-load --scale 0.3 --rows 1000000 --tasks 200000 --duration-s 8 --nodes 3
+```
+
+| For each record, in batches of 100 | Present bytes | Relative | Split | µs to compress | To decompress |
+|---|--:|--:|--:|--:|--:|
+| Dispatch, LZ4 | 163 | 156 | 154 | 0.96 | 0.21 |
+| zstd 1 | 135 | 130 | 128 | 1.57 | 0.62 |
+| zstd 3 | 130 | 125 | 123 | 2.20 | 0.68 |
+| `national`, LZ4 | 126 | 122 | 120 | 0.73 | 0.17 |
+| zstd 1 | 103 | 101 | 97 | 1.33 | 0.56 |
+| zstd 3 | 99 | 96 | 93 | 1.80 | 0.55 |
+
+**The budget of 120 bytes stays missed.** Only the last dispatch line reaches it, split and in batches of 300, with 118. It would add about 1.2 µs to the leader's driver and 0.5 to every applier, whose time is
+further over its budget than the bytes are. The first byte of an entry names its compression, so a later cluster version can add zstd without changing a record.
