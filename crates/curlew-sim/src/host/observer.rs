@@ -45,6 +45,8 @@ pub(crate) struct Observations {
     pub proposal_count: usize,
     /// The jobs that it has sent to the speculation worker.
     pub worker_job_count: usize,
+    /// The replacements of its state that were sent to the applier.
+    pub replacement_count: usize,
     last_permit_term: Option<Term>,
 }
 
@@ -115,6 +117,7 @@ impl World {
             }
             Output::Executor(ExecutorInput::Calls(calls)) => observations.received_call_count += calls.len(),
             Output::Driver(DriverInput::Propose { .. }) => observations.proposal_count += 1,
+            Output::Applier(ApplierInput::ReplaceState { .. }) => observations.replacement_count += 1,
             Output::SpeculationWorker(_) => observations.worker_job_count += 1,
             Output::Driver(DriverInput::DiskFull) => coverage.record(Path::DiskFullReported),
             Output::Driver(DriverInput::CheckpointWritten(Some(_))) => {

@@ -109,23 +109,50 @@ fn an_unreadable_checkpoint_beside_a_whole_log_stays() {
     });
 }
 
+/// Starts `host`, corrupts the checkpoint that it receives before its applier takes it, and waits until it is ready.
+fn corrupt_received_checkpoint(world: &mut World, host: HostId) {
+    let old_files = world.servers[host].disk.get_file_sizes();
+    world.start_process(host);
+    let process_id = world.servers[host].process.as_ref().unwrap().id;
+    world.stall_threads(host, &[ThreadKind::Applier], ms(5000));
+    world.wait_until("the received checkpoint is committed", |world| {
+        world.get_observations(host).replacement_count > 0
+    });
+    let disk = &world.servers[host].disk;
+    let is_received =
+        |name: &String| name.starts_with("checkpoint-") && old_files.iter().all(|(old, _)| old != name);
+    let (name, _) = disk.get_file_sizes().into_iter().find(|(name, _)| is_received(name)).unwrap();
+    disk.flip_bit(&name, 200);
+    world.wait_until("the node is repaired", |world| world.servers[host].is_ready());
+    assert!(world.find_process(host, process_id).is_some());
+}
+
 #[test]
 fn a_received_checkpoint_that_fails_to_load_is_fetched_again() {
+    run_with_short_logs(|world| {
+        compact_logs(world);
+        // A node with data loads the received checkpoint from its disk.
+        world.stop_process(MEMBERS[2], Exit::PowerLoss);
+        for version in [2, 1].repeat(20) {
+            let call = world.deploy_version(MEMBERS[0], version);
+            world.wait_for_commit(call);
+            world.run_for(ms(500));
+        }
+        corrupt_received_checkpoint(world, MEMBERS[2]);
+        assert!(world.checker.coverage.get_count(Path::StateDiscarded) > 0);
+    });
+}
+
+#[test]
+fn an_empty_node_serves_a_received_checkpoint_whose_file_is_corrupted_and_survives_a_restart() {
     run_with_short_logs(|world| {
         compact_logs(world);
         let host = MEMBERS[2];
         world.stop_process(host, Exit::PowerLoss);
         world.servers[host].disk.wipe();
-        world.start_process(host);
-        let process_id = world.servers[host].process.as_ref().unwrap().id;
-        world.stall_threads(host, &[ThreadKind::Applier], ms(5000));
-        world.wait_until("the received checkpoint is committed", |world| has_manifest(world, host));
-        let disk = &world.servers[host].disk;
-        let (name, _) =
-            disk.get_file_sizes().into_iter().find(|(name, _)| name.starts_with("checkpoint-")).unwrap();
-        disk.flip_bit(&name, 200);
-        world.wait_until("the node is repaired", |world| world.servers[host].is_ready());
-        assert!(world.find_process(host, process_id).is_some());
-        assert!(world.checker.coverage.get_count(Path::StateDiscarded) > 0);
+        corrupt_received_checkpoint(world, host);
+        world.check_state(host);
+        world.restart_process(host, Exit::PowerLoss, ms(10));
+        world.wait_until("the node is ready again", |world| world.servers[host].is_ready());
     });
 }
