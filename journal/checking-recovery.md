@@ -68,7 +68,7 @@ Debug build, one thread each, on a busy 32-core machine. No run found a violatio
 
 ## A sweep of 100,000 seeds
 
-Seven seeds failed at a362c4b. The diagnoses are model-labelled, and come from the traces. The simulator's errors are not corrected yet.
+Seven seeds failed at a362c4b. The diagnoses are model-labelled, and come from the traces. The next section corrects the simulator's errors.
 
 | Seed | Failure | Diagnosis |
 |---|---|---|
@@ -82,3 +82,35 @@ Seven seeds failed at a362c4b. The diagnoses are model-labelled, and come from t
 
 The probes changed the course of every seed, and seed 1273 then found another bug. A survivor that lost its leader while it caught up after a restart
 never advised `curlew recover`. Its status now names the missing majority. Neither fix has a scenario of its own.
+
+## A sweep after the third design
+
+Seeds 2,000 to 66,999 ran at 211b4730, in both engines, as `run --count 5000 --threads 6` on a busy 32-core machine. The target of 100,000 on the final source was missed.
+Two failed, and neither lost data. The diagnoses are model-labelled.
+
+**Seed 19309 was a wrong answer.** After a power loss, the new leader needed a voter whose disk had stalled, but which still answered heartbeats. The leader could not commit its first entry,
+so its commit index lacked two committed records. The heartbeats still proved a majority, so every node served its state as current, and a watch stayed live without those records.
+A leader now publishes a proof, even an inherited one, only after its first commit. The cost is that nodes stop serving if that commit takes over a second.
+`watches_stop_being_live_under_a_new_leader_that_cannot_commit` fails without the condition.
+
+**Seed 20217 was the simulator's error.** A node was wiped, and then rolled back to an image with a seal. The wipe had made the checker forget the node's earlier epochs.
+
+| Check | Change |
+|---|---|
+| `record_boot` (20217) | A wipe keeps the list of earlier epochs. |
+| A guest's `left` frames (36479) | Each room of the gap notice must follow at once, in any order. |
+| `check_epoch_start` (87206) | It reads the seal, not the role. |
+| `check_new_seal` (64049) | It reads the epoch of the node's data, so lost members excuse nothing. A late seal needs a command that ran within 3.2 s of the stall's start, or later. |
+| `check_staleness` | It examines the last commit that the watch does not include. |
+| Restores (42550) | Disk images are kept, and the operator empties a node on another cluster's disk after 20 s. No seed was shown to reach that. |
+
+The older seeds now take other courses, so their corrections follow the diagnoses above and were not replayed. Seeds 0 to 7,999 pass with all these changes.
+
+`plant` counts SIGABRT and SIGSEGV as catches. `read-later-cell-value` and the bug after it are caught. The other planted bugs were not run again.
+
+### Still missing
+
+- Random seeds have no replica, long-distance link, action or presence. The spare node could be the replica, and `check_orders` could run in seeds without a lossy recovery.
+- The overload scenario's backlog bound is still the [weaker one](review-of-unsafe-code-and-tests.md).
+- The node and the simulator have separate dispatchers. Only the node's passes `Blame` to the query queue and the inspector.
+- Only the consensus crate and the gateway's core have a test against import cycles.
