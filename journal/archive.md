@@ -69,3 +69,10 @@ of two names it would silently cross them. A rollback matches declarations by th
 
 The gateway writes the line, since only it sees resends, timeouts and its own refusals. A node adds three stage times to a reply only after 10 ms or an error, so a fast reply grows by one byte.
 The times reuse the clock reading of the call's metric, plus one for each batch. Their cost was not measured.
+
+## Damage and replaced writers
+
+`--follow` checked its files only at its start, and only by their names. It now rereads the newest base and the log after it, and adds a base if one fails. Rereading the whole retention was rejected: a week has over a million log files, and no base can repair an older one.
+
+A pruner that is paused after its last check of the lease can delete files at any later time, and S3 cannot fence a delete. Refusing a base that uses such a file could block for ever, because a node keeps an unchanged range.
+So the new writer stores a copy under its own lease id. Reading the code showed two more orders: the pruner listed range files after the bases, and it took a released lease for its own. It now lists them first, and a release empties the lease file.

@@ -10,6 +10,8 @@ mod names;
 mod plan;
 mod point;
 mod prune;
+mod scrub;
+mod sharing;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -22,5 +24,7 @@ pub use names::{BaseName, LogName, TimelineName, format_range_path};
 pub use plan::{RestorePlan, plan_restore};
 pub use point::{Point, format_time};
 pub use prune::prune_archive;
+pub use scrub::scrub_newest_point;
+pub use sharing::RangePaths;
 pub use store::{Store, Target};
 pub use timeline::{Timeline, list_timelines};

@@ -31,7 +31,6 @@ enum LockKind {
 impl WriterLock {
     /// Takes the lock, or fails if a running process has it.
     pub async fn acquire(store: &Store) -> Result<Self> {
-        let create_locked_error = || ArchiveError::Locked(store.target().to_string());
         if let Target::Directory(path) = store.target() {
             let convert_error = |error: io::Error| create_store_error(store.target(), &error);
             let handle = File::open(path).map_err(convert_error)?;
@@ -40,15 +39,29 @@ impl WriterLock {
                     remove_unfinished_files(path).map_err(convert_error)?;
                     return Ok(Self { store: store.clone(), kind: LockKind::Directory { _handle: handle } });
                 }
-                Err(TryLockError::WouldBlock) => return Err(create_locked_error()),
+                Err(TryLockError::WouldBlock) => {
+                    return Err(ArchiveError::Locked(store.target().to_string()));
+                }
                 // NFS cannot lock a directory.
                 Err(TryLockError::Error(_)) => {}
             }
         }
-        if let Some(lease) = store.read_optional_bytes(LEASE_PATH).await? {
+        Self::acquire_lease(store).await
+    }
+
+    pub(crate) fn get_lease_id(&self) -> Option<&str> {
+        if let LockKind::Lease { id } = &self.kind { Some(id) } else { None }
+    }
+
+    pub(crate) async fn acquire_lease(store: &Store) -> Result<Self> {
+        if let Some(lease) = store.read_optional_bytes(LEASE_PATH).await?.filter(|lease| !lease.is_empty()) {
             tokio::time::sleep(LEASE_TIMEOUT).await;
-            if store.read_optional_bytes(LEASE_PATH).await?.is_some_and(|renewed| renewed != lease) {
-                return Err(create_locked_error());
+            if store
+                .read_optional_bytes(LEASE_PATH)
+                .await?
+                .is_some_and(|renewed| !renewed.is_empty() && renewed != lease)
+            {
+                return Err(ArchiveError::Locked(store.target().to_string()));
             }
         }
         let id = format!("{:032x}", rand::random::<u128>());
@@ -80,10 +93,13 @@ impl WriterLock {
         }
     }
 
-    /// Spares the next writer the wait for the lease's timeout.
+    /// Spares the next writer the wait for the lease's timeout. The emptied file tells a paused writer that it was replaced.
     pub async fn release(self) -> Result<()> {
         self.renew().await?;
-        self.store.remove_files(vec![LEASE_PATH.into()]).await
+        match self.kind {
+            LockKind::Lease { .. } => self.store.write_bytes(LEASE_PATH, Bytes::new()).await,
+            LockKind::Directory { .. } => Ok(()),
+        }
     }
 }
 

@@ -12,8 +12,9 @@ pub fn format_range_path(file_hash: u128) -> String {
     format!("{RANGES_DIRECTORY}/checkpoint-{file_hash:032x}")
 }
 
+/// Returns the hash of a range file, or of a copy of one, whose name continues with a dot and a lease id.
 pub(crate) fn parse_range_name(name: &str) -> Option<u128> {
-    u128::from_str_radix(name.strip_prefix("checkpoint-")?, 16).ok()
+    u128::from_str_radix(name.strip_prefix("checkpoint-")?.split('.').next()?, 16).ok()
 }
 
 /// Splits `name` into numbers of the given radixes.

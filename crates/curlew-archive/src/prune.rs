@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use crate::error::{ArchiveError, Result};
 use crate::files::BaseFile;
 use crate::lock::WriterLock;
-use crate::names::{RANGES_DIRECTORY, format_range_path, parse_range_name};
+use crate::names::{RANGES_DIRECTORY, parse_range_name};
 use crate::store::Store;
 use crate::timeline::list_timelines;
 
@@ -18,6 +18,8 @@ const PARALLEL_READ_COUNT: usize = 16;
 ///
 /// Bases go first, so an interruption leaves no base without its log or its range files. The next call removes the rest.
 pub async fn prune_archive(store: &Store, lock: &WriterLock, cutoff_ms: u64) -> Result<()> {
+    // This listing precedes every check of the lock, so it has no file of a later writer.
+    let names = store.list_directory(RANGES_DIRECTORY).await?;
     let timelines = list_timelines(store).await?;
     let bases = Vec::from_iter(
         (timelines.iter().enumerate())
@@ -41,7 +43,6 @@ pub async fn prune_archive(store: &Store, lock: &WriterLock, cutoff_ms: u64) -> 
         store.remove_files(log_paths.chain(head_path).collect()).await?;
     }
 
-    let names = store.list_directory(RANGES_DIRECTORY).await?;
     let mut unused_hashes = BTreeSet::from_iter(names.iter().filter_map(|name| parse_range_name(name)));
     let reads = stream::iter(kept_paths).map(|path| async move { store.read_file::<BaseFile>(&path).await });
     let mut results = reads.buffer_unordered(PARALLEL_READ_COUNT);
@@ -53,5 +54,7 @@ pub async fn prune_archive(store: &Store, lock: &WriterLock, cutoff_ms: u64) -> 
         }
     }
     lock.renew().await?;
-    store.remove_files(unused_hashes.into_iter().map(format_range_path).collect()).await
+    let unused_names =
+        names.iter().filter(|name| parse_range_name(name).is_some_and(|hash| unused_hashes.contains(&hash)));
+    store.remove_files(unused_names.map(|name| format!("{RANGES_DIRECTORY}/{name}")).collect()).await
 }

@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 
 use crate::error::{ArchiveError, Result};
 use crate::files::{decode_file, encode_file};
+use crate::names::RANGES_DIRECTORY;
 
 /// Marks a target as an archive. Its contents are only for people.
 const MARKER_PATH: &str = "curlew-archive";
@@ -150,9 +151,17 @@ impl Store {
         }
     }
 
-    /// Reads the file at `path`, which counts as damaged if it is missing.
+    /// Reads the file at `path`, which counts as damaged if it is missing. A copy stands in for a missing range file.
     pub async fn read_bytes(&self, path: &str) -> Result<Bytes> {
-        self.read_optional_bytes(path).await?.ok_or_else(|| self.create_damage_error(path, "it is missing"))
+        let mut bytes = self.read_optional_bytes(path).await?;
+        if bytes.is_none()
+            && let Some((RANGES_DIRECTORY, name)) = path.split_once('/')
+            && let Some(copy) =
+                self.list_directory(RANGES_DIRECTORY).await?.iter().find(|copy| copy.starts_with(name))
+        {
+            bytes = self.read_optional_bytes(&format!("{RANGES_DIRECTORY}/{copy}")).await?;
+        }
+        bytes.ok_or_else(|| self.create_damage_error(path, "it is missing"))
     }
 
     /// Reads and verifies what [`Self::write_file`] wrote.

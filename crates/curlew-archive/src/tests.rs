@@ -1,6 +1,7 @@
 //! Plans, pruning and locks on archives in a temporary directory.
 
 use curlew_protocol::admin::BackupSummary;
+use curlew_storage::{CheckpointStore, Manifest, MemoryDisk};
 use curlew_types::{Branch, Epoch, Seq};
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -27,8 +28,15 @@ impl Fixture {
     async fn add_base(&self, number: u32, seq: u64, time_ms: u64, copied_at_ms: u64) {
         let name = BaseName { seq: Seq(seq), time_ms, copied_at_ms, branch: Branch::FIRST };
         let summary = BackupSummary { seq: Seq(seq), time_ms, state_hash: String::new() };
-        let file =
-            BaseFile { summary, manifest: Default::default(), file_hashes: vec![0, copied_at_ms.into()] };
+        let manifest =
+            Manifest { index: Default::default(), metadata: Default::default(), ranges: Vec::new() };
+        let checkpoints = CheckpointStore::new(MemoryDisk::new(0).to_shared());
+        checkpoints.commit_manifest(manifest).unwrap();
+        let file = BaseFile {
+            summary,
+            manifest: checkpoints.get_current().unwrap().get_encoded_manifest().clone(),
+            file_hashes: vec![0, copied_at_ms.into()],
+        };
         for hash in &file.file_hashes {
             self.store.write_bytes(&format_range_path(*hash), Default::default()).await.unwrap();
         }
@@ -177,6 +185,39 @@ async fn a_directory_has_one_writer_which_removes_unfinished_files() {
     assert!(matches!(WriterLock::acquire(&fixture.store).await, Err(ArchiveError::Locked(_))));
     drop(lock);
     WriterLock::acquire(&fixture.store).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_scrub_names_a_decayed_or_deleted_log_file() {
+    let fixture = create_one_timeline().await;
+    let run_scrub =
+        async || scrub_newest_point(&fixture.store, async |_| {}).await.map_err(|error| error.to_string());
+    assert_eq!(run_scrub().await, Ok(()));
+    let timeline = create_timeline_name(1);
+    let (log, _) = timeline.list_log_files(&fixture.store, Seq(40)).await.unwrap()[0];
+    let path = fixture.directory.path().join(timeline.format_log_path(&log));
+    std::fs::write(&path, "decayed").unwrap();
+    assert!(run_scrub().await.unwrap_err().contains(&format!("{log} is damaged")));
+    std::fs::remove_file(&path).unwrap();
+    assert!(run_scrub().await.unwrap_err().contains("lacks records 31 to 40"));
+}
+
+#[tokio::test]
+async fn the_late_deletes_of_a_replaced_writer_remove_nothing_that_a_new_base_needs() {
+    let Fixture { store, directory: _directory } = create_one_timeline().await;
+    // Only the older base has the file 105, so the first writer has chosen to delete it when it is paused.
+    let paused_lock = WriterLock::acquire_lease(&store).await.unwrap();
+    let lock = WriterLock::acquire_lease(&store).await.unwrap();
+    let paths = RangePaths::load(&store, &lock).await.unwrap();
+    assert_eq!([0, 305, 999].map(|hash| paths.choose_path(hash)), [0, 305, 999].map(format_range_path));
+    store.write_bytes(&paths.choose_path(105), "range".into()).await.unwrap();
+    store.remove_files(vec![format_range_path(105)]).await.unwrap();
+    assert_eq!(store.read_bytes(&format_range_path(105)).await.unwrap(), "range");
+
+    prune_archive(&store, &lock, u64::MAX).await.unwrap();
+    assert_eq!(store.list_directory("ranges").await.unwrap().len(), 2, "a copy that no base uses is pruned");
+    lock.release().await.unwrap();
+    assert!(matches!(prune_archive(&store, &paused_lock, u64::MAX).await, Err(ArchiveError::Locked(_))));
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use curlew_archive::{
-    ArchiveError, BaseFile, HeadFile, Store, Target, Timeline, TimelineName, WriterLock, plan_restore,
-    prune_archive,
+    ArchiveError, BaseFile, HeadFile, RangePaths, Store, Target, Timeline, TimelineName, WriterLock,
+    plan_restore, prune_archive, scrub_newest_point,
 };
 use curlew_protocol::admin::{BackupSummary, LogHead};
 use curlew_storage::Manifest;
@@ -28,6 +28,10 @@ const BASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The archive is pruned this many times in each `--retain`, and at least once in the interval.
 const PRUNES_PER_RETENTION: u32 = 8;
 const MAX_PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
+/// The pause between two scrubs of one base doubles from the first of these to the second.
+const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+const SCRUB_BYTES_PER_S: f64 = 32e6;
 /// How long the last records may take after SIGINT or SIGTERM.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -199,6 +203,7 @@ impl Archiver {
         mut latest_base: Option<LatestBase>,
         mut pending_base: Option<PendingBase>,
     ) -> anyhow::Result<()> {
+        let mut scrub = Box::pin(self.wait_for_damage());
         loop {
             let is_due = |latest: &LatestBase| latest.is_next_due(copier.get_progress(), self.retention);
             if !self.should_follow || latest_base.as_ref().is_none_or(is_due) {
@@ -206,6 +211,8 @@ impl Archiver {
                 latest_base = Some(
                     self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("add a base", add_base).await?,
                 );
+                // Pruning may now remove the files of the scrub in progress.
+                scrub.set(self.wait_for_damage());
             }
             match self.prune_if_due(copier.get_progress().end.time_ms).await {
                 Err(error) if self.should_follow => {
@@ -217,7 +224,30 @@ impl Archiver {
                 self.is_stopping.send_replace(true);
                 return Ok(());
             }
-            tokio::time::sleep(BASE_CHECK_INTERVAL).await;
+            if let Ok(damage) = tokio::time::timeout(BASE_CHECK_INTERVAL, &mut scrub).await {
+                print_notice(format_args!(
+                    "warning: {damage}; adding a base, so that later points can be restored"
+                ));
+                latest_base = None;
+            }
+        }
+    }
+
+    /// Scrubs the newest base and its log repeatedly, until one of their files is missing or altered.
+    async fn wait_for_damage(&self) -> ArchiveError {
+        let mut interval = MIN_SCRUB_INTERVAL;
+        let throttle = async |size_bytes: usize| {
+            tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / SCRUB_BYTES_PER_S)).await;
+        };
+        loop {
+            tokio::time::sleep(interval).await;
+            // The log's writes report an outage of the store.
+            if let Err(damage @ ArchiveError::Damaged { .. }) =
+                scrub_newest_point(&self.store, throttle).await
+            {
+                return damage;
+            }
+            interval = MAX_SCRUB_INTERVAL.min(interval * 2);
         }
     }
 
@@ -241,7 +271,7 @@ impl Archiver {
             "the base is not of the history of timeline {}",
             timeline.number
         );
-        base.upload_files(&self.store).await?;
+        base.upload_files(&self.store, &RangePaths::load(&self.store, &self.lock).await?).await?;
         base.commit(&self.store, timeline).await?;
         print_notice(format_args!("timeline {} has a new base at seq {}", timeline.number, base.name.seq));
         self.last_summary.replace(Some(base.backup.summary.clone()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_archive::{BaseFile, BaseName, Store, TimelineName, format_range_path};
+use curlew_archive::{BaseFile, BaseName, RangePaths, Store, TimelineName};
 use curlew_protocol::admin::{AdminRequest, ArchiveRequest, LogHead};
 
 use super::log_copier::LogProgress;
@@ -44,13 +44,13 @@ impl PendingBase {
     }
 
     /// Stores the range files. One that an earlier base has stored is shared only if it is intact.
-    pub async fn upload_files(&self, store: &Store) -> anyhow::Result<()> {
+    pub async fn upload_files(&self, store: &Store, paths: &RangePaths) -> anyhow::Result<()> {
         transfer_files(
             "copying a base",
             self.backup.manifest.ranges.iter().enumerate(),
             |range_index, range| {
                 let (files, store, path) =
-                    (self.backup.files.clone(), store.clone(), format_range_path(range.file_hash));
+                    (self.backup.files.clone(), store.clone(), paths.choose_path(range.file_hash));
                 async move {
                     if store
                         .read_optional_bytes(&path)
