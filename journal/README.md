@@ -101,6 +101,7 @@ then, and [the manual](../docs/README.md) describes it as it is. The files in [b
 
 - [One ordered stream per connection, across joins and node switches](gateway-streams.md)
 - [Version ranges and tagged messages](versioned-messages.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [One flow control on links, and budgets for rooms and the gateway credential](link-flow-control.md)
 - [A call's cost in its gateway, and a gateway's own overload](gateway-call-cost.md)
 - [Splitting the gateway's core](gateway-parts.md)

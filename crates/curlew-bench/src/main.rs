@@ -126,6 +126,9 @@ struct Arguments {
     /// After the load, kills a node and times its start from disk.
     #[arg(long, conflicts_with = "url")]
     restart: bool,
+    /// Make rolling-restart upgrade to this binary, go back, upgrade again and finalize
+    #[arg(long, value_name = "PATH")]
+    next_binary: Option<PathBuf>,
     /// How often the leader is killed and restarted [default: 1 for failover, else 0].
     #[arg(long, value_name = "N", conflicts_with = "url")]
     kills: Option<u32>,
@@ -504,6 +507,7 @@ impl Arguments {
             node_arguments: self.node_argument.clone(),
             action: self.action.clone().map(|action| (action, Duration::from_secs_f64(self.action_at_s))),
             times_restart: self.restart,
+            next_binary: self.next_binary.clone(),
             slow_machine: self.slow_machine,
             gateway_count: self.gateways,
             data_directory: self.data_dir.clone(),

@@ -110,6 +110,8 @@ pub struct LocalOptions {
     pub action: Option<(Action, Duration)>,
     /// Whether a node is killed and restarted after the load, to time its start from disk.
     pub times_restart: bool,
+    /// The binary of the next release, to which `rolling-restart` upgrades.
+    pub next_binary: Option<std::path::PathBuf>,
     /// The fault of `slow-machine`.
     pub slow_machine: SlowMachine,
 }
@@ -249,7 +251,9 @@ impl Profile {
                     }
                     Self::Overload => confine_nodes(cluster, timeline, node_core_count).await,
                     Self::Gps => keep_follower_down(cluster, timeline).await,
-                    Self::RollingRestart => restart_servers_in_turn(cluster, timeline).await,
+                    Self::RollingRestart => {
+                        restart_servers_in_turn(cluster, timeline, options.next_binary.as_deref()).await
+                    }
                     Self::LiveQueries if kills_follower => {
                         timeline.sleep_until_fraction(FOLLOWER_KILL_FRACTION).await;
                         let index = find_follower(cluster, timeline, 1).await?;
@@ -424,10 +428,16 @@ async fn time_restart(cluster: &mut LocalCluster, timeline: &Timeline) -> Result
 
 /// Restarts the leader first, so that later restarts may meet its successor, and the standalone gateways last.
 /// The restarts take the first half of the load, and the gateways even out their connections in the second.
-async fn restart_servers_in_turn(cluster: &mut LocalCluster, timeline: &Timeline) -> Result<(), BenchError> {
+/// With `next_binary`, three rounds go to that binary, back and forward again, and the upgrade is then finalized.
+async fn restart_servers_in_turn(
+    cluster: &mut LocalCluster,
+    timeline: &Timeline,
+    next_binary: Option<&Path>,
+) -> Result<(), BenchError> {
     let (first_index, _) = timeline.access.wait_for_leader().await?;
     let node_count = cluster.nodes().len();
-    let turn_count = node_count + cluster.gateways().len();
+    let server_count = node_count + cluster.gateways().len();
+    let turn_count = server_count * if next_binary.is_some() { 3 } else { 1 };
     for turn in 0..turn_count {
         timeline.sleep_until_fraction((turn as f64 + 0.1) / turn_count as f64 / 2.0).await;
         require_option(
@@ -435,15 +445,25 @@ async fn restart_servers_in_turn(cluster: &mut LocalCluster, timeline: &Timeline
             format!("the load ended after {turn} of {turn_count} restarts: raise --duration-s"),
         )?;
         timeline.record_crash();
-        if let Some(index) = turn.checked_sub(node_count) {
+        let binary = next_binary.filter(|_| turn / server_count != 1).map(Path::to_owned);
+        if let Some(index) = (turn % server_count).checked_sub(node_count) {
+            cluster.gateways_mut()[index].binary = binary;
             cluster.gateways_mut()[index].terminate(RECOVERY_TIMEOUT)?;
             cluster.start_all()?;
             timeline.watch_processes(cluster);
         } else {
-            let index = (first_index + turn) % node_count;
+            let index = (first_index + turn % server_count) % node_count;
+            cluster.nodes_mut()[index].binary = binary;
             cluster.nodes_mut()[index].terminate(RECOVERY_TIMEOUT)?;
             start_and_catch_up(cluster, timeline, index).await?;
         }
+    }
+    if next_binary.is_some() {
+        require_option(
+            timeline.is_load_running(),
+            "the load ended before the upgrade was finalized: raise --duration-s".to_owned(),
+        )?;
+        eprintln!("finalized {}", cluster.run_admin_command(["upgrade", "finalize"])?);
     }
     Ok(())
 }

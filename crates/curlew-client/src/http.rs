@@ -266,7 +266,8 @@ impl HttpClient {
             headers: HeaderMap::new(),
             body: serde_json::to_vec(request).expect("an admin request is valid JSON").into(),
             attempt_timeout,
-            is_idempotent: is_short_read || matches!(request, AdminRequest::Verify {}),
+            is_idempotent: is_short_read
+                || matches!(request, AdminRequest::Verify {} | AdminRequest::GetUpgradeStatus {}),
             undecided_at: None,
         };
         let response = self.send_with_retries(&request).await?;

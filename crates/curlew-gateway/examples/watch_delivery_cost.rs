@@ -64,6 +64,7 @@ impl Shard {
         let lineage = Lineage { cluster_id: 1, epoch: node.epoch, retired_epochs: Default::default() };
         let time_ms = START_UNIX_TIME_MS + self.now.as_millis() as u64;
         let status = LinkStatus {
+            cluster_version: Default::default(),
             unavailable: None,
             cluster_id: Some(1),
             lineage,

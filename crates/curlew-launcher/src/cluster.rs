@@ -271,7 +271,7 @@ impl LocalCluster {
 
     /// Returns a `curlew` command without arguments or `CURLEW_*` variables, which ends with the cluster.
     pub fn create_command(&self) -> Command {
-        self.group.create_command()
+        self.group.create_command(None)
     }
 
     /// Runs a client command as an admin against the active nodes, and returns its standard output.

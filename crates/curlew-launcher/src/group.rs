@@ -35,8 +35,8 @@ impl ProcessGroup {
     }
 
     /// Returns a command that inherits no `CURLEW_*` variable, which could name another cluster.
-    pub(crate) fn create_command(&self) -> Command {
-        let mut command = Command::new(&self.binary);
+    pub(crate) fn create_command(&self, binary: Option<&Path>) -> Command {
+        let mut command = Command::new(binary.unwrap_or(&self.binary));
         command.process_group(self.watchdog.id().cast_signed()).stdin(Stdio::null());
         for (name, _) in
             std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"CURLEW_"))

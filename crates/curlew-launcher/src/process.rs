@@ -21,6 +21,8 @@ const LOG_TAIL_BYTES: u64 = 4096;
 /// A node or a standalone gateway. Dropping it kills the process.
 #[derive(Debug)]
 pub struct ServerProcess {
+    /// The binary that replaces the cluster's, from the next start on.
+    pub binary: Option<PathBuf>,
     /// Flags that follow the launcher's own, from the next start on.
     pub extra_arguments: Vec<OsString>,
     /// Environment variables, from the next start on.
@@ -46,6 +48,7 @@ impl ServerProcess {
         group: Arc<ProcessGroup>,
     ) -> Self {
         Self {
+            binary: None,
             extra_arguments: Vec::new(),
             environment: Vec::new(),
             arguments: Vec::new(),
@@ -108,7 +111,7 @@ impl ServerProcess {
         }
         let spawn = || {
             let log = File::options().create(true).append(true).open(&self.log_file)?;
-            let mut command = self.group.create_command();
+            let mut command = self.group.create_command(self.binary.as_deref());
             command.args(&self.arguments);
             if let Some(files) = &self.tls_files {
                 command.arg("--tls-cert").arg(&files.certificate_file).arg("--tls-key").arg(&files.key_file);

@@ -1,14 +1,14 @@
 //! A gateway's end of its links: direct calls to the embedding node, and the peer port of any other.
 
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use curlew_gateway::{Connector, GatewaySink, InputState, LinkReader, LinkSender, LinkTarget};
 use curlew_protocol::CodecError;
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 pub(crate) use curlew_protocol::wire::decode_messages;
 use curlew_protocol::wire::{Layout, RequestEncoder, append_message, visit_responses};
-use curlew_types::{ClusterSecret, NodeName};
+use curlew_types::{ClusterSecret, NodeName, VersionRange};
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -141,13 +141,27 @@ impl AsFd for RemoteReader {
 
 impl LinkReader for RemoteReader {
     fn read_responses(&mut self, handle_response: &mut dyn FnMut(LinkResponse)) -> InputState {
-        let mut decoded = Ok(());
+        let (mut decoded, mut version_error) = (Ok(()), None);
         let received = self.connection.read_messages(|bytes| {
             if decoded.is_ok() {
-                decoded = visit_responses(bytes, &mut *handle_response);
+                decoded = visit_responses(bytes, |response| {
+                    if let LinkResponse::Status(status) = &response {
+                        version_error = version_error
+                            .or(VersionRange::SUPPORTED.check_version(status.cluster_version).err());
+                    }
+                    if version_error.is_none() {
+                        handle_response(response);
+                    }
+                });
             }
         });
         let address = &self.address;
+        if let Some(error) = version_error {
+            // Every shard keeps dialing every node.
+            static REPORT: Once = Once::new();
+            REPORT.call_once(|| tracing::error!(%address, %error, "this gateway cannot use the node"));
+            return InputState::Closed;
+        }
         match (decoded, received) {
             (Ok(()), Ok(true)) => return InputState::Pending,
             (Ok(()), Ok(false)) => return InputState::Drained,

@@ -69,6 +69,19 @@ impl NodeLink {
         Self { id, ends, dispatcher: Arc::clone(dispatcher), undrained_bytes: 0 }
     }
 
+    /// Opens the link of `connection`, and tells the router which gateway it belongs to.
+    fn open_remote(dispatcher: &Arc<Dispatcher>, connection: &Connection, sink: Arc<dyn LinkSink>) -> Self {
+        let link = Self::open(dispatcher, sink);
+        // The relaying node reports the gateway of a relayed link.
+        if connection.get_purpose() != Purpose::RelayedLink {
+            let (name, release) =
+                (connection.get_remote_name().clone(), connection.get_remote_release().clone());
+            let input = Output::Router(RouterInput::GatewayIdentified(link.id, name, release));
+            dispatcher.wake_threads(dispatcher.deliver_input(input));
+        }
+        link
+    }
+
     pub fn get_id(&self) -> LinkId {
         self.id
     }
@@ -135,7 +148,11 @@ pub(crate) fn serve_remote_link(
 ) {
     match connection.get_purpose() {
         Purpose::GatewayLink | Purpose::RelayedLink => {
-            let link = NodeLink::open(dispatcher, Arc::new(RemoteSink::new(connection.get_sender(), None)));
+            let link = NodeLink::open_remote(
+                dispatcher,
+                &connection,
+                Arc::new(RemoteSink::new(connection.get_sender(), None)),
+            );
             if let Err(error) = dispatcher.poller.add_link(connection.into_polled(), link) {
                 tracing::warn!(%error, "cannot poll a gateway's link");
             }
@@ -157,8 +174,11 @@ fn serve_restricted_link(
     connection: Connection,
 ) {
     let (sender, mut decoder) = (connection.get_sender(), RequestDecoder::new_restricted(MAX_VALUE_COUNT));
-    let mut link =
-        NodeLink::open(dispatcher, Arc::new(RemoteSink::new(sender.clone(), Some(Arc::clone(budget)))));
+    let mut link = NodeLink::open_remote(
+        dispatcher,
+        &connection,
+        Arc::new(RemoteSink::new(sender.clone(), Some(Arc::clone(budget)))),
+    );
     let mut outbox = dispatcher.create_outbox();
     budget.receive_bytes(connection, |bytes| {
         let (mut requests, now_ms) = (decoder.decode_requests(bytes)?, read_unix_time_ms());

@@ -7,6 +7,7 @@
 mod archive;
 mod bulk;
 mod log_reader;
+mod upgrade;
 
 use curlew_types::{Branch, EndedBranches, Epoch, NodeName, Seq};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::archive::{ArchiveRequest, BatchPage, LogHead};
 pub use self::bulk::*;
 pub use self::log_reader::LogReader;
+pub use self::upgrade::{UPGRADE_IN_PROGRESS, UpgradeStatus};
 
 /// The built-in, admin-only mutation that deploys. It takes [`DeployArguments`] and returns
 /// [`DeployReport`].
@@ -95,6 +97,10 @@ pub enum AdminRequest {
     Restore(RestoreRequest),
     /// A step of `curlew export` or `curlew import`.
     Table(TableRequest),
+    /// Asks each member for its release and those of its gateways. Responds [`UpgradeStatus`].
+    GetUpgradeStatus {},
+    /// Raises the cluster version, if all of them support the next. Responds [`UpgradeStatus`].
+    FinalizeUpgrade {},
 }
 
 /// The arguments of [`DEPLOY_PROCEDURE`].

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use curlew_queue::Share;
 use curlew_types::{
-    ACKNOWLEDGE_PROCEDURE, Arguments, Auth, CallError, CallId, CallResult, Cursor, EndedBranches, Epoch,
-    Event, Gap, Lineage, NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress, Seq, SessionCall,
-    ShapeTable,
+    ACKNOWLEDGE_PROCEDURE, Arguments, Auth, CallError, CallId, CallResult, ClusterVersion, Cursor,
+    EndedBranches, Epoch, Event, Gap, Lineage, NodeName, Position, RESERVED_PREFIX, Revocation, RoomAddress,
+    Seq, SessionCall, ShapeTable,
 };
 use serde::{Deserialize, Serialize};
 
@@ -341,6 +341,9 @@ pub enum LinkResponse {
     BranchChanged(Cursor),
     /// The shapes that later replies and events may name. It follows the first status and each deploy, if there are any.
     Shapes(Arc<ShapeTable>),
+    /// Replaces `Loads` in the test version.
+    #[cfg(feature = "test-next-version")]
+    NextLoads(LoadSummary),
     /// The subjects of a presence report whose tokens the node has not accepted. The shard reports them again.
     UnverifiedSubjects(Vec<Arc<str>>),
 }
@@ -390,6 +393,8 @@ pub struct LinkStatus {
     pub cluster_id: Option<u64>,
     /// The epoch that the node has applied, and those that it has retired.
     pub lineage: Lineage,
+    /// The cluster version that the node has applied. A gateway that lacks it closes the link.
+    pub cluster_version: ClusterVersion,
     /// The node's estimate of cluster time, which is not before its last record's.
     pub time_ms: u64,
     /// The least time between two batches of calls on a link, which bounds the messages that the node reads.

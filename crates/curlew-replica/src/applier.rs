@@ -105,21 +105,19 @@ impl Applier {
         entry: &CommittedEntry,
         records: &mut AppliedRecords,
         outbox: &mut Outbox,
-    ) -> bool {
+    ) -> Result<bool, BatchError> {
         self.applied.advance(entry);
         if entry.membership.is_some() {
             self.state.set_lineage(self.applied.get_lineage());
         }
-        match &entry.payload {
+        Ok(match &entry.payload {
             EntryPayload::Empty => false,
             EntryPayload::Epoch(_) => {
                 start_epoch(&mut self.state, &self.applied, self.state_config);
                 true
             }
             EntryPayload::Data(bytes) => {
-                let batch_count = self.apply_group(bytes, records).unwrap_or_else(|error| {
-                    panic!("committed entry {} cannot be applied: {error}", entry.index)
-                });
+                let batch_count = self.apply_group(bytes, records)?;
                 if batch_count == 0 {
                     tracing::warn!(
                         index = entry.index.0,
@@ -130,7 +128,7 @@ impl Applier {
                 records.record_count() >= MAX_RECORDS_PER_VERSION
                     || records.iter().any(|record| record.get_verify_marker().is_some())
             }
-        }
+        })
     }
 
     /// Applies the batch of `entry`, together with as many of the waiting ones as the state takes. Returns how
@@ -249,8 +247,14 @@ impl StateMachine for Applier {
         self.state.set_keeping_up(!self.has_large_backlog());
         let mut records = AppliedRecords::default();
         while let Some((entry, _)) = self.entries.pop_front() {
-            if self.apply_entry(&entry, &mut records, outbox) {
-                break;
+            match self.apply_entry(&entry, &mut records, outbox) {
+                Ok(true) => break,
+                Ok(false) => {}
+                Err(BatchError::ClusterVersion(error)) => {
+                    outbox.push(Output::Fatal(error.to_string()));
+                    return None;
+                }
+                Err(error) => panic!("committed entry {} cannot be applied: {error}", entry.index),
             }
         }
         // The commit point for clients: only a published version's records are answered and emitted.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_consensus::Timeouts;
 use curlew_state::{SizeLimit, StateConfig};
 use curlew_storage::{CheckpointConfig, WalConfig};
-use curlew_types::NodeName;
+use curlew_types::{NodeName, Release};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
@@ -20,6 +20,8 @@ pub const LOG_MEMORY_BYTES: u64 = 256 << 20;
 pub struct ReplicaConfig {
     /// The node's name.
     pub name: NodeName,
+    /// The release that the node reports.
+    pub release: Release,
     /// The node's `--zone`.
     pub zone: Option<Arc<str>>,
     /// The node's `--leader-priority`.
@@ -63,6 +65,7 @@ impl ReplicaConfig {
     pub fn new(name: NodeName, peers: BTreeMap<NodeName, String>, seed: [u8; 32]) -> Self {
         Self {
             name,
+            release: Release::get_current(),
             zone: None,
             leader_priority: 0,
             peers,

@@ -6,7 +6,7 @@ use curlew_protocol::link::Role;
 use curlew_protocol::wire::{Layout, append_message, take_message};
 use curlew_state::{EventHashes, SizeLimit};
 use curlew_storage::{TransferRequest, TransferResponse};
-use curlew_types::{Cursor, LogIndex, NodeName, Seq};
+use curlew_types::{ClusterVersion, Cursor, LogIndex, NodeName, Release, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::{CheckpointerInput, CommittedLogInput, DriverInput, ExecutorInput, Output, RouterInput, WorkId};
@@ -50,6 +50,45 @@ pub enum PeerMessage {
         /// The entry.
         index: LogIndex,
     },
+    /// Asks for the releases of the receiver and of its gateways.
+    GetReleases {
+        /// Echoed in the answer.
+        survey_id: u64,
+    },
+    /// Answers `GetReleases`.
+    Releases(ReleaseReport),
+    /// Asks the leader to finalize an upgrade.
+    RaiseClusterVersion(VersionRaise),
+    /// Replaces `Releases` in the test version.
+    #[cfg(feature = "test-next-version")]
+    NextReleases(ReleaseReport),
+}
+
+/// A member's answer to a survey of `curlew upgrade`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseReport {
+    pub(crate) survey_id: u64,
+    pub(crate) cluster_version: ClusterVersion,
+    pub(crate) release: Release,
+    pub(crate) gateways: Vec<(NodeName, Release)>,
+}
+
+impl From<ReleaseReport> for PeerMessage {
+    fn from(report: ReleaseReport) -> Self {
+        #[cfg(feature = "test-next-version")]
+        if report.cluster_version.is_test_version() {
+            return Self::NextReleases(report);
+        }
+        Self::Releases(report)
+    }
+}
+
+/// A cluster version that every process supported in a survey.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VersionRaise {
+    pub(crate) version: ClusterVersion,
+    /// The cluster time at which the survey expires, so that a delayed message raises nothing.
+    pub(crate) deadline_ms: u64,
 }
 
 /// What a node tells the others about itself.
@@ -65,6 +104,7 @@ pub struct MemberReport {
     /// The memory that a bundle's top level may use on it.
     pub(crate) max_top_level_bytes: u64,
     pub(crate) environment_hash: Option<u32>,
+    pub(crate) release: Release,
     pub(crate) zone: Option<std::sync::Arc<str>>,
 }
 
@@ -131,6 +171,13 @@ impl PeerMessage {
         match self {
             Self::Consensus(message) => Output::Driver(DriverInput::Peer(from, message)),
             Self::CommitMarker { marker_id } => Output::Executor(ExecutorInput::CommitMarker(marker_id)),
+            Self::GetReleases { survey_id } => {
+                Output::Router(RouterInput::ReleasesRequested(from, survey_id))
+            }
+            Self::Releases(report) => Output::Router(RouterInput::ReleasesReported(from, report)),
+            #[cfg(feature = "test-next-version")]
+            Self::NextReleases(report) => Self::Releases(report).route(from),
+            Self::RaiseClusterVersion(raise) => Output::Executor(ExecutorInput::RaiseClusterVersion(raise)),
             Self::Blame(id) => Output::Executor(ExecutorInput::Blame(id)),
             Self::MemberReport(report) => Output::Router(RouterInput::MemberReported(from, report)),
             Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),

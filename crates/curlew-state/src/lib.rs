@@ -11,6 +11,7 @@ mod apply;
 mod backup;
 mod batch;
 mod builtin_tables;
+mod cluster_version;
 mod config;
 mod deploy;
 mod encoding;

@@ -1,9 +1,11 @@
 //! Rebuilds the state from the pieces of a checkpoint.
 
 use curlew_btree::KeyRange;
+use curlew_types::{ClusterVersion, UnsupportedVersion, VersionRange};
 
 use crate::State;
 use crate::backup::OMITTED_HASH_KEY;
+use crate::cluster_version::CLUSTER_VERSION_KEY;
 use crate::deploy::Deployment;
 use crate::encoding::encode_value;
 use crate::history::HistoryLoader;
@@ -26,6 +28,9 @@ pub enum LoadError {
         "the state has format version {0}, and this release reads only versions 2 to {STATE_FORMAT_VERSION}"
     )]
     UnknownVersion(u32),
+    /// A newer release wrote the state.
+    #[error(transparent)]
+    ClusterVersion(#[from] UnsupportedVersion),
     /// The named part is missing or cannot be decoded.
     #[error("the state's {0} is missing or malformed")]
     Malformed(&'static str),
@@ -60,6 +65,14 @@ impl StateLoader {
     /// Builds the state. The caller must have added every run, and verified its checksum.
     pub fn finish(self) -> Result<State, LoadError> {
         let mut trees = self.trees.finish()?;
+        let cluster_version = (trees.get(METADATA_TREE, CLUSTER_VERSION_KEY))
+            .map_or(Ok(ClusterVersion::FIRST), postcard::from_bytes)
+            .map_err(|_| LoadError::Malformed("cluster version"))?;
+        VersionRange::SUPPORTED.check_version(cluster_version)?;
+        if cluster_version.is_test_version() {
+            let (_, metadata): (u32, Metadata) = read_metadata(&trees)?;
+            trees.put(METADATA_TREE, &[], &encode_value(&metadata));
+        }
         let format_version: u32 = read_metadata(&trees)?;
         if !(2..=STATE_FORMAT_VERSION).contains(&format_version) {
             return Err(LoadError::UnknownVersion(format_version));
@@ -82,7 +95,8 @@ impl StateLoader {
         }
         let legacy_metadata =
             (format_version <= 3).then(|| read_metadata::<MetadataV3>(&trees)).transpose()?;
-        let mut metadata = Metadata { format_version: STATE_FORMAT_VERSION, ..read_metadata(&trees)? };
+        let mut metadata =
+            Metadata { format_version: STATE_FORMAT_VERSION, cluster_version, ..read_metadata(&trees)? };
         let history =
             self.history.finish(&trees, metadata.seq, legacy_metadata.map(|(_, summary)| summary))?;
         LEGACY_HISTORY_TREES.into_iter().chain([HISTORY_GAPS_TREE]).for_each(|tree| trees.remove_tree(tree));
@@ -91,7 +105,7 @@ impl StateLoader {
             accounting.index_entries();
             accounting.count_entries();
         }
-        trees.put(METADATA_TREE, &[], &encode_value(&metadata));
+        trees.put(METADATA_TREE, &[], &metadata.encode());
         let hash_offsets =
             stored_hashes.iter().map(|hash| hash.wrapping_sub(hash_upgraded_trees(&trees))).collect();
         let deployment = Deployment::load(&trees)?;

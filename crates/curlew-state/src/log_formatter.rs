@@ -117,6 +117,7 @@ impl<'a> LogFormatter<'a> {
                 | Effect::RevokeThrough { .. }
                 | Effect::WriteTask { .. }
                 | Effect::SetSizeLimit(_)
+                | Effect::RaiseClusterVersion(_)
                 | Effect::SetPaused { .. }
                 | Effect::WriteBuiltinEntry { .. }
                 | Effect::Deploy { .. }

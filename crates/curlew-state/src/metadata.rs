@@ -1,10 +1,11 @@
 //! The counters of the replicated state.
 
 use curlew_types::limits::MAX_LARGE_OUTCOME_BYTES;
-use curlew_types::{Branch, EndedBranches, Epoch, Seq, Term};
+use curlew_types::{Branch, ClusterVersion, EndedBranches, Epoch, Seq, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode_value, encode_value};
+use crate::cluster_version::CLUSTER_VERSION_KEY;
+use crate::encoding::{Value, decode_value, encode_value};
 use crate::history::LegacySummary;
 use crate::outcome_budget::OutcomeBytes;
 use crate::store::{METADATA_TREE, ReadStore, WriteStore};
@@ -12,6 +13,9 @@ use crate::{BatchId, SizeLimit, StateConfig};
 
 /// The version of the layout of all trees. It is the first field of [`Metadata`].
 pub(crate) const STATE_FORMAT_VERSION: u32 = 4;
+
+/// The format of the test version, in which this number precedes the [`Metadata`].
+pub(crate) const TEST_STATE_FORMAT_VERSION: u32 = 0x70;
 
 /// The key of [`EndedBranches`] in `METADATA_TREE`. It is absent in the first branch.
 const ENDED_BRANCHES_KEY: &[u8] = b"b";
@@ -31,6 +35,9 @@ pub(crate) struct Metadata {
     pub(crate) time_ms: u64,
     pub(crate) last_batch_id: BatchId,
     pub(crate) outcome_bytes: OutcomeBytes,
+    /// It is stored under [`CLUSTER_VERSION_KEY`].
+    #[serde(skip)]
+    pub(crate) cluster_version: ClusterVersion,
 }
 
 impl Default for Metadata {
@@ -45,11 +52,25 @@ impl Default for Metadata {
             time_ms: 0,
             last_batch_id: BatchId::default(),
             outcome_bytes: OutcomeBytes::default(),
+            cluster_version: ClusterVersion::FIRST,
         }
     }
 }
 
 impl Metadata {
+    /// Returns the stored form, in the format of the cluster version.
+    pub(crate) fn encode(&self) -> Value {
+        if self.cluster_version.is_test_version() {
+            return encode_value(&(TEST_STATE_FORMAT_VERSION, self));
+        }
+        encode_value(self)
+    }
+
+    pub(crate) fn raise_cluster_version(&mut self, store: &mut impl WriteStore, version: ClusterVersion) {
+        self.cluster_version = self.cluster_version.max(version);
+        store.put(METADATA_TREE, CLUSTER_VERSION_KEY, &encode_value(&self.cluster_version));
+    }
+
     pub(crate) fn set_limits(&mut self, epoch_config: StateConfig, size_limit: SizeLimit) {
         (self.epoch_config, self.size_limit) = (epoch_config, size_limit);
         self.config = size_limit.fit_config(epoch_config);

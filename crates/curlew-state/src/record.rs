@@ -5,7 +5,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use curlew_types::{CallId, CallResult, Seq, SessionCall, TableId};
+use curlew_types::{CallId, CallResult, ClusterVersion, Seq, SessionCall, TableId};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::tasks::{Task, TaskKey, TaskKeyOf};
@@ -227,4 +227,6 @@ pub enum Effect<'a> {
         #[serde(with = "serde_bytes", borrow)]
         value: Option<&'a [u8]>,
     },
+    /// Raises the cluster version, unless it is that high already.
+    RaiseClusterVersion(ClusterVersion),
 }

@@ -9,7 +9,6 @@ use curlew_types::{Access, Epoch, Lineage, Position, Seq};
 use crate::apply::{BatchSpan, WriteTargets, WriteTracking, apply_writes};
 use crate::batch::{BatchView, RecordView, decode_view};
 use crate::deploy::Deployment;
-use crate::encoding::encode_value;
 use crate::history::History;
 use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
@@ -201,7 +200,7 @@ impl State {
 
     /// Returns the current state as an immutable version.
     pub fn publish(&mut self) -> Version {
-        self.trees.put(METADATA_TREE, &[], &encode_value(&self.metadata));
+        self.trees.put(METADATA_TREE, &[], &self.metadata.encode());
         let version = Version::new(
             self.trees.take_snapshot(),
             self.history.publish_view(self.metadata.config.history_retention_ms),
@@ -244,6 +243,7 @@ impl State {
                 Effect::SetPaused { name, is_paused } => write_pause(trees, name, is_paused),
                 Effect::WriteBuiltinEntry { table, key, value } => table.write_entry(trees, key, value),
                 Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
+                Effect::RaiseClusterVersion(version) => self.metadata.raise_cluster_version(trees, version),
                 Effect::DeployStep(ref step) => self.deployment.apply_step(trees, *seq, step),
                 Effect::Deploy { catalog, code, source_map } => {
                     self.deployment.apply_deploy(trees, *seq, catalog, code, source_map)

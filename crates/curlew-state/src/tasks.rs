@@ -180,8 +180,14 @@ impl Task {
                 let elapsed_in_interval_ms = time_ms.saturating_sub(self.due_ms) % every_ms;
                 (time_ms - elapsed_in_interval_ms).saturating_add(every_ms)
             }
-            (Recurrence::LegacyCron(cron), _) => cron.find_next_legacy_ms(time_ms).ok()?,
-            (recurrence, _) => recurrence.get_cron()?.find_next_ms(time_ms).ok()?,
+            (recurrence, _) => {
+                let cron = recurrence.get_cron()?;
+                let find_next_ms = |after_ms| match recurrence {
+                    Recurrence::LegacyCron(_) => cron.find_next_legacy_ms(after_ms).ok(),
+                    _ => cron.find_next_ms(after_ms).ok(),
+                };
+                find_next_ms(time_ms.max(CronSchedule::find_revised_due_ms(self.due_ms, find_next_ms)))?
+            }
         };
         Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })
     }
@@ -271,4 +277,32 @@ pub(crate) fn write_encoded_task(
         insert_failed_task(store, key, rules);
     }
     growth_bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_daily_task_runs_once_on_the_day_that_other_zone_data_moves_it() {
+        const HOUR_MS: u64 = 3_600_000;
+        const MIDNIGHT_MS: u64 = 20_000 * 24 * HOUR_MS;
+        // The zone that scheduled the task stands for the data of another release.
+        for stored_zone in ["Etc/GMT-1", "Etc/GMT-2", "UTC", "Etc/GMT+1"] {
+            let create_cron =
+                |zone: &str| CronSchedule { expression: "0 9 * * *".into(), time_zone: zone.into() };
+            let due_ms = create_cron(stored_zone).find_next_ms(MIDNIGHT_MS).unwrap();
+            let task = Task {
+                run_at_ms: Some(due_ms),
+                handler: TaskId(1),
+                arguments: Payload::NULL,
+                due_ms,
+                attempt: 1,
+                recurrence: Recurrence::Cron(Box::new(create_cron("UTC"))),
+                last_error: None,
+            };
+            let next = task.advance_occurrence(due_ms + 5).unwrap();
+            assert_eq!(next.due_ms, MIDNIGHT_MS + 33 * HOUR_MS, "{stored_zone}");
+        }
+    }
 }

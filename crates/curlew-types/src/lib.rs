@@ -21,7 +21,7 @@ mod table;
 
 pub use branch::{Branch, EndedBranches};
 pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, Revocation, SessionCall};
-pub use cluster_version::{ClusterVersion, VersionRange};
+pub use cluster_version::{ClusterVersion, HAS_TEST_VERSION, Release, UnsupportedVersion, VersionRange};
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};

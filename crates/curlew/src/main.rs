@@ -23,8 +23,13 @@ use clap::Parser;
 
 use crate::commands::{
     backup, call, codegen, demo, deploy, dev, export, import, init, leader, listen, log, member, new, pause,
-    recover, restore, secret, status, task, test, token, vendor, verify,
+    recover, restore, secret, status, task, test, token, upgrade, vendor, verify,
 };
+
+const _: () = assert!(
+    !curlew_types::HAS_TEST_VERSION,
+    "only the example curlew_next may have the feature test-next-version"
+);
 
 /// A replicated store for data and server logic, which pushes changes to its clients.
 #[derive(Parser)]
@@ -82,6 +87,8 @@ enum Command {
     Pause(pause::PauseOptions),
     /// Run a paused procedure or task again
     Resume(pause::ResumeOptions),
+    /// Show the processes' releases, or finalize a rolling upgrade
+    Upgrade(upgrade::Options),
     /// Restart a cluster that has permanently lost its majority
     Recover(recover::Options),
 }
@@ -118,6 +125,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Task(options) => run_async(task::run(options)),
         Command::Pause(options) => run_async(pause::run_pause(options)),
         Command::Resume(options) => run_async(pause::run_resume(options)),
+        Command::Upgrade(options) => run_async(upgrade::run(options)),
         Command::Recover(options) => run_async(recover::run(options)),
     }
 }

@@ -78,6 +78,11 @@ pub(super) fn handle_link_response(
             let (moves, mut context) = shard.borrow_moves();
             moves.handle_load_summary(&mut context, summary);
         }
+        #[cfg(feature = "test-next-version")]
+        LinkResponse::NextLoads(summary) => {
+            let (moves, mut context) = shard.borrow_moves();
+            moves.handle_load_summary(&mut context, summary);
+        }
         LinkResponse::Parked { id } => shard.calls.handle_parked(link, id),
         LinkResponse::Status(status) => {
             shard.upstream.handle_status(now, link, status, &mut shard.rng, &mut shard.outputs);

@@ -238,6 +238,7 @@ impl Cluster {
             members: (0..CLUSTER_SIZE).map(create_member).collect(),
         };
         LinkStatus {
+            cluster_version: Default::default(),
             unavailable: self.nodes[node].unavailable,
             cluster_id: Some(1),
             lineage: curlew_types::Lineage {

@@ -4,7 +4,7 @@ use std::io::BufReader;
 use std::net::TcpStream;
 use std::sync::Arc;
 
-use curlew_types::{ClusterVersion, NodeName};
+use curlew_types::{ClusterVersion, NodeName, Release};
 
 use super::handshake::{Purpose, Session};
 use super::record::Decoder;
@@ -16,6 +16,7 @@ const READ_BUFFER_BYTES: usize = 128 << 10;
 pub struct Connection {
     pub(super) socket: Arc<TcpStream>,
     remote_name: NodeName,
+    remote_release: Release,
     purpose: Purpose,
     version: ClusterVersion,
     pub(super) decoder: Decoder,
@@ -28,12 +29,25 @@ impl Connection {
         let version = remote.negotiate_version(config)?;
         socket.set_read_timeout(Some(config.idle_timeout))?;
         let sender = MessageSender::start(config, Arc::clone(&socket), encoder)?;
-        Ok(Self { socket, remote_name: remote.name, purpose, version, decoder, sender })
+        Ok(Self {
+            socket,
+            remote_release: remote.get_release(),
+            remote_name: remote.name,
+            purpose,
+            version,
+            decoder,
+            sender,
+        })
     }
 
     /// Returns the name of the node or gateway at the other end.
     pub fn get_remote_name(&self) -> &NodeName {
         &self.remote_name
+    }
+
+    /// Returns the release of the other end.
+    pub fn get_remote_release(&self) -> &Release {
+        &self.remote_release
     }
 
     /// Returns what the connection was authenticated for.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use curlew_protocol::wire::{Layout, append_message, take_message};
-use curlew_types::{ClusterSecret, ClusterVersion, NodeName, VersionRange};
+use curlew_types::{ClusterSecret, ClusterVersion, NodeName, Release, VersionRange};
 use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
 
@@ -106,6 +106,8 @@ pub(super) struct Hello {
 #[derive(Serialize, Deserialize)]
 struct HelloExtension {
     versions: VersionRange,
+    #[serde(default)]
+    release_number: String,
 }
 
 impl Hello {
@@ -121,11 +123,22 @@ impl Hello {
         Some(Self { extension, ..hello })
     }
 
+    /// Returns the sender's release.
+    pub fn get_release(&self) -> Release {
+        match &self.extension {
+            Some(extension) => {
+                Release { number: format!("{:.32}", extension.release_number), versions: extension.versions }
+            }
+            None => Release {
+                number: String::new(),
+                versions: VersionRange::from_version(ClusterVersion::UNVERSIONED),
+            },
+        }
+    }
+
     /// Returns the newest version that both the hello's sender and `config` support.
     pub fn negotiate_version(&self, config: &TransportConfig) -> Result<ClusterVersion, TransportError> {
-        let unversioned = VersionRange::from_version(ClusterVersion::UNVERSIONED);
-        let remote = self.extension.as_ref().map_or(unversioned, |extension| extension.versions);
-        let local = config.versions;
+        let (remote, local) = (self.get_release().versions, config.versions);
         local.negotiate_version(remote).ok_or(TransportError::NoCommonVersion { remote, local })
     }
 }
@@ -295,7 +308,10 @@ impl<'a> Handshake<'a> {
         expected_name: Option<NodeName>,
     ) -> Result<(), TransportError> {
         let advertised_address = self.config.advertised_address.clone();
-        let extension = Some(HelloExtension { versions: self.config.versions });
+        let extension = Some(HelloExtension {
+            versions: self.config.versions,
+            release_number: Release::get_current().number,
+        });
         let hello = Hello { name: self.config.name.clone(), advertised_address, expected_name, extension };
         let payload = hello.encode();
         let mut output = encode_preamble(code);

@@ -1,8 +1,8 @@
 //! The built-in mutation that replaces the application's code and schema.
 
-use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
+use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport, UPGRADE_IN_PROGRESS};
 use curlew_state::{CallOrigin, Overlay};
-use curlew_types::{Access, Arguments, Auth, CallError, Manifest, Payload, SystemCode};
+use curlew_types::{Access, Arguments, Auth, CallError, Manifest, NodeName, Payload, Release, SystemCode};
 
 use crate::Mutation;
 
@@ -24,6 +24,21 @@ pub(super) fn check_deploy_call(
         (arguments.code, arguments.source_map) = (bundle.code.to_string(), bundle.source_map.to_string());
     }
     Ok(arguments)
+}
+
+/// Refuses a new bundle during an upgrade, because only this node's engine would check it. A rollback's bundle has run before.
+pub(super) fn check_no_upgrade(
+    arguments: &DeployArguments,
+    upgrading_member: Option<&(NodeName, Release)>,
+) -> Result<(), CallError> {
+    let Some((name, release)) = upgrading_member.filter(|_| !arguments.rollback && !arguments.dry_run) else {
+        return Ok(());
+    };
+    let message = format!(
+        "{UPGRADE_IN_PROGRESS} ({name} runs release {}); upgrade every member and run `curlew upgrade finalize`, or return all to the previous release",
+        release.number
+    );
+    Err(CallError::system(SystemCode::FailedPrecondition, message))
 }
 
 /// Adds the first record of a deploy to the drained `overlay`. `bundle` is the deploy's arguments with the

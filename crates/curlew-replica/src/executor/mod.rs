@@ -30,7 +30,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use curlew_state::{DeployAdvance, SizeLimit, Version};
-use curlew_types::{LogIndex, Term};
+use curlew_types::{LogIndex, NodeName, Release, Term};
 
 pub(crate) use self::blame::BlamedWork;
 pub use self::blame::{BLAME_RETENTION, WorkId};
@@ -42,6 +42,7 @@ use self::table::CallTable;
 pub use self::window::SpeculationConfig;
 pub use self::worker::{LogGate, SlowResult, SpeculationJob, SpeculationWorker};
 use crate::cluster_clock::ClockOffset;
+use crate::peer_message::VersionRaise;
 use crate::{
     DriverInput, Measurement, Now, Outbox, Output, Queue, ReceivedMutation, SharedInterpreter, StateMachine,
 };
@@ -65,6 +66,10 @@ pub enum ExecutorInput {
     SetSizeLimit(SizeLimit),
     /// The memory that a new bundle's top level may use on the smallest member. It precedes each `SetClock`.
     SetMaxTopLevelBytes(u64),
+    /// The member, if any, whose release keeps new bundles from being deployed. It precedes each `SetClock`.
+    SetUpgradingMember(Option<(NodeName, Release)>),
+    /// The cluster version to commit. The surveying router repeats it until it is applied.
+    RaiseClusterVersion(VersionRaise),
     /// Mutations from gateways.
     Calls(Vec<ReceivedMutation>),
     /// A worker has run a call that is too slow for the executor's thread.
@@ -100,6 +105,7 @@ pub struct Executor {
     batch_interval: Duration,
     marker_ids: VecDeque<u128>,
     size_limit: Option<SizeLimit>,
+    version_raise: Option<VersionRaise>,
     version_to_load: Option<Version>,
 }
 
@@ -125,6 +131,7 @@ impl Executor {
             batch_interval: Duration::ZERO,
             marker_ids: VecDeque::new(),
             size_limit: None,
+            version_raise: None,
             version_to_load: None,
         }
     }
@@ -281,6 +288,8 @@ impl Executor {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
             overlay.commit_size_limit(time_ms, limit);
+        } else if let Some(raise) = self.version_raise.take().filter(|raise| time_ms < raise.deadline_ms) {
+            overlay.commit_cluster_version(time_ms, raise.version);
         } else if !self.scheduler.take_next_turn(step, time_ms) {
             let overlay = &mut step.pipeline.overlay;
             if overlay.get_time_record_due_ms().is_none_or(|due_ms| due_ms > time_ms) {
@@ -325,6 +334,10 @@ impl StateMachine for Executor {
             ExecutorInput::SetMaxTopLevelBytes(max_bytes) => {
                 self.scheduler.sequencer.runner.max_top_level_bytes = max_bytes
             }
+            ExecutorInput::SetUpgradingMember(member) => {
+                self.scheduler.sequencer.runner.upgrading_member = member
+            }
+            ExecutorInput::RaiseClusterVersion(raise) => self.version_raise = Some(raise),
             ExecutorInput::LoadBundle(version) => self.version_to_load = Some(version),
             ExecutorInput::Blame(id) => self.scheduler.sequencer.blamed_work.insert(now.monotonic, id),
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_protocol::admin::{DEPLOY_PROCEDURE, IMPORT_PROCEDURE};
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{DueTask, Overlay, ReadSet, Transaction, Version};
-use curlew_types::{CallError, ErrorOutcome, ProcedureKind};
+use curlew_types::{CallError, ErrorOutcome, NodeName, ProcedureKind, Release};
 
 use super::deploy::{self, check_deploy_call};
 use crate::call::{check_call, find_procedure, is_overloaded};
@@ -45,11 +45,12 @@ pub(super) struct Runner {
     /// What the next run must not write to.
     pub reservation: Option<Rc<ReadSet>>,
     pub max_top_level_bytes: u64,
+    pub upgrading_member: Option<(NodeName, Release)>,
 }
 
 impl Runner {
     pub fn new(interpreter: SharedInterpreter) -> Self {
-        Self { interpreter, reservation: None, max_top_level_bytes: u64::MAX }
+        Self { interpreter, reservation: None, max_top_level_bytes: u64::MAX, upgrading_member: None }
     }
 
     fn has_written_to_reservation(&self, transaction: &Transaction<'_>) -> bool {
@@ -69,11 +70,14 @@ impl Runner {
         let interpreter = &mut *self.interpreter.borrow_mut();
         if &*call.name == DEPLOY_PROCEDURE {
             let arguments = check_deploy_call(overlay, &call.auth, &call.arguments)?;
-            let manifest = interpreter.describe_bundle_within(
-                &arguments.code,
-                &arguments.source_map,
-                self.max_top_level_bytes,
-            );
+            let manifest =
+                deploy::check_no_upgrade(&arguments, self.upgrading_member.as_ref()).and_then(|()| {
+                    interpreter.describe_bundle_within(
+                        &arguments.code,
+                        &arguments.source_map,
+                        self.max_top_level_bytes,
+                    )
+                });
             deploy::commit_deploy(
                 overlay,
                 time_ms,

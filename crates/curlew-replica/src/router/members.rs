@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::SizeLimit;
-use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
+use curlew_types::{ClusterVersion, NodeName, Release};
 
 use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_lower_median};
 use crate::message::Now;
@@ -63,6 +63,19 @@ impl Members {
         limits.reduce(SizeLimit::intersect).filter(|limit| *limit != current)
     }
 
+    /// Returns a reachable member whose engine may differ from that of `own`, or that can still return to an older one.
+    pub fn find_upgrading_member(
+        &self,
+        members: &[MemberStatus],
+        own: &Release,
+        version: ClusterVersion,
+    ) -> Option<(NodeName, Release)> {
+        members.iter().find_map(|member| {
+            let release = &self.reports.get(&member.name)?.report.release;
+            (release != own || release.versions.max > version).then(|| (member.name.clone(), release.clone()))
+        })
+    }
+
     pub fn get_clock(&self) -> Option<ClockOffset> {
         self.clock
     }
@@ -115,6 +128,7 @@ mod tests {
             max_top_level_bytes: u64::MAX,
             client_url: None,
             environment_hash: None,
+            release: Release::get_current(),
             zone: None,
         }
     }

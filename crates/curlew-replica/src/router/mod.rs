@@ -13,6 +13,7 @@ mod requests;
 mod streams;
 mod subscribers;
 mod top_level_limit;
+mod upgrades;
 mod verification;
 
 use std::sync::Arc;
@@ -26,7 +27,7 @@ use curlew_protocol::watch_link::EvaluationId;
 use curlew_protocol::wire::BorrowedEvent;
 use curlew_state::{AppliedRecords, EventHashes, ReportedEvent, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Term};
+use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Release, Term};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -41,10 +42,11 @@ use self::requests::Request;
 pub(crate) use self::requests::UnconfirmedRefusal;
 use self::streams::{HistoryRequest, Streams};
 use self::top_level_limit::TopLevelLimits;
+use self::upgrades::{ClusterView, Upgrades};
 use self::verification::Verifications;
 use crate::integrations::IntegrationFeed;
 use crate::link_receiver::ServingState;
-use crate::peer_message::{MemberReport, StateHash};
+use crate::peer_message::{MemberReport, ReleaseReport, StateHash};
 use crate::query_queue::QueryQueue;
 use crate::query_worker::UnconfirmedAccess;
 use crate::subscriptions::SubscriptionFeed;
@@ -59,6 +61,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
 pub enum RouterInput {
     /// A gateway has connected.
     LinkOpened(LinkId),
+    /// The handshake of an open link has named a standalone gateway and its release.
+    GatewayIdentified(LinkId, NodeName, Release),
     /// A gateway's next requests.
     LinkRequests(LinkId, Vec<LinkRequest>),
     /// A gateway has disconnected.
@@ -96,6 +100,10 @@ pub enum RouterInput {
     },
     /// The applier is about to replace its state, and waits until the router has let go of it.
     ReleaseState,
+    /// A member runs the survey of releases with this id.
+    ReleasesRequested(NodeName, u64),
+    /// A member answers this node's survey.
+    ReleasesReported(NodeName, ReleaseReport),
     /// A member's periodic report.
     MemberReported(NodeName, MemberReport),
     /// A member asks for this node's hash at a marker.
@@ -160,6 +168,8 @@ pub struct Router {
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
     verifications: Verifications,
+    release: Release,
+    upgrades: Upgrades,
     census: GatewayCensus,
 }
 
@@ -216,6 +226,8 @@ impl Router {
             environment_hash: None,
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
+            release: config.release.clone(),
+            upgrades: Upgrades::default(),
             census: GatewayCensus::default(),
         }
     }
@@ -373,6 +385,7 @@ impl Router {
             unavailable: self.unavailable,
             cluster_id: self.consensus.cluster_id,
             lineage: self.version.get_lineage().clone(),
+            cluster_version: self.version.get_cluster_version(),
             time_ms,
             batch_interval_us: self.batch_interval.as_micros() as u32,
             load: NodeLoad {
@@ -400,6 +413,7 @@ impl Router {
             client_url: self.client_url.clone(),
             size_limit: self.size_limit,
             environment_hash: self.environment_hash,
+            release: self.release.clone(),
             max_top_level_bytes: self.top_level_limits.compute_node_limit_bytes(self.size_limit.memory_bytes),
             zone: self.zone.clone(),
         };
@@ -412,6 +426,12 @@ impl Router {
             let limit_bytes =
                 self.top_level_limits.choose_limit_bytes(members, self.version.size_limit().memory_bytes);
             outbox.push(Output::Executor(ExecutorInput::SetMaxTopLevelBytes(limit_bytes)));
+            let member = self.members.find_upgrading_member(
+                members,
+                &self.release,
+                self.version.get_cluster_version(),
+            );
+            outbox.push(Output::Executor(ExecutorInput::SetUpgradingMember(member)));
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
         }
         if self.consensus.role == Role::Leader
@@ -455,6 +475,9 @@ impl Router {
         outbox.record(Measurement::ClockOffset(now.wall_ms.wrapping_sub(time_ms).cast_signed()));
         let leader = self.consensus.leader.as_ref();
         self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
+        let (version, members) = (self.version.get_cluster_version(), &self.consensus.members);
+        let cluster = ClusterView { version, time_ms: time_ms.max(self.version.time_ms()), leader, members };
+        self.upgrades.advance_requests(now.monotonic, &cluster, outbox);
         // A node that is catching up would load every deploy in the log that it replays.
         if self.unavailable.is_none() && !Arc::ptr_eq(&self.loaded_catalog, self.version.catalog()) {
             self.loaded_catalog = Arc::clone(self.version.catalog());
@@ -487,7 +510,11 @@ impl StateMachine for Router {
                 self.update_availability(now, outbox);
                 requests.into_iter().for_each(|request| self.handle_link_request(now, link, request, outbox));
             }
+            RouterInput::GatewayIdentified(link, name, release) => {
+                self.upgrades.add_gateway(link, name, release)
+            }
             RouterInput::LinkClosed(link) => {
+                self.upgrades.remove_link(link);
                 self.streams.close(link);
                 self.movable_streams.remove_link(link);
                 self.subscriptions.close_link(link, outbox);
@@ -543,6 +570,12 @@ impl StateMachine for Router {
             RouterInput::HashReported(from, cursor, hash) => {
                 self.verifications.handle_member_hash(now.monotonic, &from, cursor, hash);
             }
+            RouterInput::ReleasesRequested(from, survey_id) => {
+                let (release, gateways) = (self.release.clone(), self.upgrades.list_gateways());
+                let cluster_version = self.version.get_cluster_version();
+                outbox.send(&from, ReleaseReport { survey_id, cluster_version, release, gateways }.into());
+            }
+            RouterInput::ReleasesReported(from, report) => self.upgrades.handle_report(from, report),
             RouterInput::HashComputed(cursor, hash, event_hashes) => {
                 self.verifications.handle_local_hash(cursor, hash, event_hashes)
             }

@@ -176,6 +176,10 @@ impl Router {
             LinkRequest::Presence(report) => return self.integrations.forward_report(link, report, outbox),
             LinkRequest::ReportLoad(load) => {
                 let summary = self.census.handle_report(now.monotonic, link, load);
+                #[cfg(feature = "test-next-version")]
+                if self.version.get_cluster_version().is_test_version() {
+                    return outbox.respond(link, LinkResponse::NextLoads(summary));
+                }
                 return outbox.respond(link, LinkResponse::Loads(summary));
             }
             LinkRequest::Probe { id, padding, has_clients } => {
@@ -246,6 +250,13 @@ impl Router {
             }
             AdminRequest::Table(request) => {
                 return self.accept_bulk_request(now, address, BulkRequest::Table(request), outbox);
+            }
+            AdminRequest::GetUpgradeStatus {} | AdminRequest::FinalizeUpgrade {} => {
+                let should_finalize = matches!(request, AdminRequest::FinalizeUpgrade {});
+                let started = self.check_available().and_then(|()| {
+                    self.upgrades.start_survey(now.monotonic, self.random.random(), address, should_finalize)
+                });
+                return started.unwrap_or_else(|error| outbox.refuse_admin(address, error));
             }
             AdminRequest::Verify {} => {
                 return match self.check_available() {

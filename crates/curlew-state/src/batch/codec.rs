@@ -6,11 +6,13 @@
 use std::ops::Range;
 
 use curlew_btree::prefetch_spare_capacity;
-use curlew_types::{CallResult, ErrorOutcome, ErrorSource, SHAPE_HEADER_BYTES, Seq};
+use curlew_types::{
+    CallResult, ClusterVersion, ErrorOutcome, ErrorSource, SHAPE_HEADER_BYTES, Seq, VersionRange,
+};
 use serde::Deserialize;
 use serde_bytes::Bytes;
 
-use super::{BatchError, BatchId, FORMAT_VERSION, HEADER_BYTES};
+use super::{BatchError, BatchId, FORMAT_VERSION, HEADER_BYTES, TEST_FORMAT_VERSION, is_test_format};
 use crate::encoding::append_encoded;
 use crate::record::{Effect, OriginOf, Text};
 use crate::tasks::{TaskKeyOf, TaskOf};
@@ -46,6 +48,7 @@ pub(super) enum EffectView<'a> {
 /// Reads each record's head and then its effects, which borrow from the batch.
 pub(super) struct RecordReader<'a> {
     remaining: &'a [u8],
+    format_version: u8,
     /// What [`WRITE_RETURNED_ROW_TAG`] refers to in the current record.
     returned_row: Option<&'a [u8]>,
 }
@@ -53,7 +56,7 @@ pub(super) struct RecordReader<'a> {
 impl<'a> RecordReader<'a> {
     /// Starts at the first record of `batch`, whose header has been checked.
     pub(super) fn new(batch: &'a [u8]) -> Self {
-        Self { remaining: &batch[HEADER_BYTES..], returned_row: None }
+        Self { remaining: &batch[HEADER_BYTES..], format_version: batch[0], returned_row: None }
     }
 
     pub(super) fn count_remaining_bytes(&self) -> usize {
@@ -66,7 +69,11 @@ impl<'a> RecordReader<'a> {
         if self.remaining.is_empty() {
             return Ok(None);
         }
-        let (seq, time_ms, origin) = self.take_value()?;
+        let (seq, time_ms, origin) = if is_test_format(self.format_version) {
+            self.take_value().map(|(time_ms, seq, origin)| (seq, time_ms, origin))?
+        } else {
+            self.take_value()?
+        };
         let (decoded_result, result) = self.take_encoded::<ResultView<'_>>()?;
         self.returned_row = decoded_result.ok().and_then(|value| value.get(SHAPE_HEADER_BYTES..));
         let (has_failed, effect_count) = (decoded_result.is_err(), self.take_value()?);
@@ -90,6 +97,10 @@ impl<'a> RecordReader<'a> {
         match self.take_value()? {
             // Its tag is not in the shortest form, which no encoder writes.
             Effect::WriteTask { .. } => Err(BatchError::Malformed),
+            effect @ Effect::RaiseClusterVersion(version) => {
+                VersionRange::SUPPORTED.check_version(version)?;
+                Ok(EffectView::Other(effect))
+            }
             effect => Ok(EffectView::Other(effect)),
         }
     }
@@ -196,9 +207,10 @@ pub(crate) struct BatchBuilder {
 }
 
 impl BatchBuilder {
-    pub(crate) fn with_capacity(capacity_bytes: usize) -> Self {
+    pub(crate) fn new(version: ClusterVersion, capacity_bytes: usize) -> Self {
         let mut bytes = Vec::with_capacity(capacity_bytes.max(HEADER_BYTES));
         bytes.resize(HEADER_BYTES, 0);
+        bytes[0] = if version.is_test_version() { TEST_FORMAT_VERSION } else { FORMAT_VERSION };
         Self { bytes }
     }
 
@@ -209,13 +221,16 @@ impl BatchBuilder {
     /// Appends a record. `append_body` adds the bytes of [`EffectBuffer::append_record_body`].
     pub(crate) fn push_record(&mut self, seq: Seq, time_ms: u64, append_body: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
-        append_encoded(&mut self.bytes, &(seq, time_ms));
+        if is_test_format(self.bytes[0]) {
+            append_encoded(&mut self.bytes, &(time_ms, seq));
+        } else {
+            append_encoded(&mut self.bytes, &(seq, time_ms));
+        }
         append_body(&mut self.bytes);
         prefetch_spare_capacity(&self.bytes, self.bytes.len() - start);
     }
 
     pub(crate) fn finish(mut self, id: BatchId, predecessor: BatchId) -> Vec<u8> {
-        self.bytes[0] = FORMAT_VERSION;
         let words = [id.term.0, id.number, predecessor.term.0, predecessor.number].map(u64::to_le_bytes);
         self.bytes[1..HEADER_BYTES].copy_from_slice(words.as_flattened());
         // The log keeps the batch in memory, and its retention limit counts only the length.

@@ -7,7 +7,7 @@ mod codec;
 mod compression;
 mod view;
 
-use curlew_types::{Seq, Term};
+use curlew_types::{ClusterVersion, HAS_TEST_VERSION, Seq, Term, UnsupportedVersion};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::codec::{BatchBuilder, EffectBuffer, ResultView};
@@ -22,6 +22,13 @@ const FORMAT_VERSION: u8 = 6;
 /// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.
 const MIN_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 1 + 4 * 8;
+/// The format of the test version, in which a record's time precedes its number.
+const TEST_FORMAT_VERSION: u8 = 0x70;
+
+#[inline]
+fn is_test_format(format_version: u8) -> bool {
+    HAS_TEST_VERSION && format_version == TEST_FORMAT_VERSION
+}
 
 /// Names a batch, uniquely within the cluster's history. The default names the empty prefix.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +71,9 @@ pub enum BatchError {
         "the batch has format version {0}, and this release reads only versions {MIN_FORMAT_VERSION} to {FORMAT_VERSION}"
     )]
     UnknownVersion(u8),
+    /// The batch finalizes an upgrade to a newer release.
+    #[error(transparent)]
+    ClusterVersion(#[from] UnsupportedVersion),
     /// The bytes are truncated or damaged.
     #[error("the batch is malformed")]
     Malformed,
@@ -84,7 +94,7 @@ impl<'a> Batch<'a> {
     /// Decodes only the batch's id and its predecessor's, in that order.
     pub fn decode_ids(bytes: &[u8]) -> Result<(BatchId, BatchId), BatchError> {
         let version = *bytes.first().ok_or(BatchError::Malformed)?;
-        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) && !is_test_format(version) {
             return Err(BatchError::UnknownVersion(version));
         }
         let (words, _) = bytes.get(1..HEADER_BYTES).ok_or(BatchError::Malformed)?.as_chunks::<8>();
@@ -108,7 +118,7 @@ impl<'a> Batch<'a> {
                     EffectView::Other(effect) => effect,
                 })
             };
-            let effects = (0..effect_count).map(read_effect).collect::<Result<_, _>>()?;
+            let effects = (0..effect_count).map(read_effect).collect::<Result<_, BatchError>>()?;
             records.push(Record { seq, time_ms, origin, result: decode_value(result), effects });
         }
         Ok(Self { id, predecessor, records })
@@ -127,7 +137,8 @@ impl<'a> Batch<'a> {
 
     /// Encodes the batch in the current format version.
     pub fn encode(&self) -> Vec<u8> {
-        let (mut builder, mut buffer) = (BatchBuilder::with_capacity(0), EffectBuffer::default());
+        let (mut builder, mut buffer) =
+            (BatchBuilder::new(ClusterVersion::LATEST, 0), EffectBuffer::default());
         for Record { seq, time_ms, origin, result, effects } in &self.records {
             buffer.clear();
             effects.iter().for_each(|effect| buffer.push(effect));

@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::fmt::Display;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use curlew_bundler::{Bundle, bundle_application};
 use curlew_client::{CallOptions, HttpClient, HttpError, Reply};
-use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport};
+use curlew_protocol::admin::{DEPLOY_PROCEDURE, DeployArguments, DeployReport, UPGRADE_IN_PROGRESS};
 use curlew_protocol::http::ClockReading;
 use curlew_types::{
     CANCEL_DEPLOY_PROCEDURE, CallError, DeployProgress, GET_DEPLOY_PROGRESS_PROCEDURE, Payload, SystemCode,
@@ -21,6 +21,7 @@ use crate::connection::{Connection, ConnectionOptions};
 use crate::output::{describe_call_error, print_notice, print_result};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+const UPGRADE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const REPORTS_PER_LINE: u64 = 20;
 /// After a longer time without a report of progress, the next report may be that of another deploy.
 const MAX_PROGRESS_GAP: Duration = Duration::from_secs(5 * 60);
@@ -45,6 +46,9 @@ pub struct Options {
     /// Allow dropping the data of a table, a TABLE.FIELD or a task; repeat it for several
     #[arg(long, value_name = "NAME")]
     allow_drop: Vec<String>,
+    /// How long to wait for a rolling upgrade to be finalized or reverted
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
+    upgrade_timeout: Duration,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -65,7 +69,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     };
     let arguments = DeployArguments { allow_drop: options.allow_drop, dry_run: options.dry_run, ..arguments };
     let report =
-        send_deploy(&options.connection.resolve()?, &arguments).await?.map_err(describe_call_error)?;
+        deploy_after_upgrade(&options.connection.resolve()?, &arguments, options.upgrade_timeout).await?;
     report.changes.iter().try_for_each(print_result)?;
     report
         .breaking_changes
@@ -79,6 +83,28 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
     print_notice(if options.dry_run { "dry run: nothing was deployed" } else { "deployed" });
     Ok(())
+}
+
+/// Repeats a deploy for up to `timeout` while the cluster refuses it because of an upgrade.
+async fn deploy_after_upgrade(
+    connection: &Connection,
+    arguments: &DeployArguments,
+    timeout: Duration,
+) -> anyhow::Result<DeployReport> {
+    let (started_at, mut has_waited) = (Instant::now(), false);
+    loop {
+        match send_deploy(connection, arguments).await? {
+            Err(error)
+                if error.message.starts_with(UPGRADE_IN_PROGRESS) && started_at.elapsed() < timeout =>
+            {
+                if !std::mem::replace(&mut has_waited, true) {
+                    print_notice(format_args!("waiting, because {}", error.message));
+                }
+                tokio::time::sleep(UPGRADE_RETRY_INTERVAL).await;
+            }
+            result => return result.map_err(describe_call_error),
+        }
+    }
 }
 
 /// Returns the arguments that deploy `bundle` and drop no data.

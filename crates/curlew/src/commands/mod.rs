@@ -23,5 +23,6 @@ pub mod status;
 pub mod task;
 pub mod test;
 pub mod token;
+pub mod upgrade;
 pub mod vendor;
 pub mod verify;

@@ -19,3 +19,4 @@ mod regions;
 mod rival_epochs;
 mod support;
 mod tasks;
+mod upgrades;
