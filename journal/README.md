@@ -29,6 +29,7 @@ then, and [the manual](../docs/README.md) describes it as it is. The files in [b
 - [The write-ahead log](write-ahead-log.md)
 - [Compressing the log](log-compression.md)
 - [Checkpoints and their transfer](checkpoints.md)
+- [Loading a checkpoint while it arrives](streaming-catch-up.md)
 - [When a checkpoint is due](checkpoint-schedule.md)
 - [Backup and restore](backup-and-restore.md)
 - [A backup leaves out what a restore does not use](backup-contents.md)
