@@ -14,7 +14,7 @@ use curlew_consensus::{Membership, Status};
 use curlew_protocol::link::Role;
 use curlew_replica::{DriverInput, Now, Output, RouterInput};
 use curlew_storage::MemoryDisk;
-use curlew_types::NodeName;
+use curlew_types::{ClusterVersion, NodeName, Release, VersionRange};
 use rand::Rng;
 
 pub(crate) use self::gateway::{Gateway, SECRET, SocketAddress, SocketOwner};
@@ -35,6 +35,8 @@ const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(5);
 /// A machine that runs a node or a standalone gateway.
 pub(crate) struct Server {
     pub name: NodeName,
+    /// The release that a node reports, from its next start on.
+    pub release: Release,
     /// A standalone gateway's stays empty.
     pub disk: MemoryDisk,
     pub clock_error_ms: i64,
@@ -82,6 +84,10 @@ pub(crate) enum Exit {
 impl Server {
     pub fn new(host: HostId, is_node: bool, random: &mut Random) -> Self {
         Self {
+            release: Release {
+                versions: VersionRange::from_version(ClusterVersion::LATEST),
+                ..Release::get_current()
+            },
             name: format!("{}{host}", if is_node { "n" } else { "g" }).into(),
             disk: MemoryDisk::new(random.random()),
             clock_error_ms: random.random_range(-MAX_CLOCK_ERROR_MS..=MAX_CLOCK_ERROR_MS),

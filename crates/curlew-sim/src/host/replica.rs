@@ -166,6 +166,7 @@ impl World {
         let peers =
             self.servers[peer_hosts].iter().map(|server| (server.name.clone(), server.name.to_string()));
         let config = ReplicaConfig {
+            release: self.servers[host].release.clone(),
             timeouts: self.config.timeouts,
             log_retention_bytes: self.config.log_retention_bytes,
             log_memory_bytes: self.config.log_retention_bytes,

@@ -16,6 +16,7 @@ mod integrations;
 mod join_ahead_of_stream;
 mod live_queries;
 mod lost_refusal;
+mod mixed_versions;
 mod move_after_member_change;
 mod moving_clients;
 mod mutation_without_retry;
