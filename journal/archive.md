@@ -76,3 +76,12 @@ The times reuse the clock reading of the call's metric, plus one for each batch.
 
 A pruner that is paused after its last check of the lease can delete files at any later time, and S3 cannot fence a delete. Refusing a base that uses such a file could block for ever, because a node keeps an unchanged range.
 So the new writer stores a copy under its own lease id. Reading the code showed two more orders: the pruner listed range files after the bases, and it took a released lease for its own. It now lists them first, and a release empties the lease file.
+
+With the scrub, one run each on a shared 32-core machine, without LTO, to a directory in memory:
+
+| Load, for 15 s | Commits a second | Greatest lag | Late share |
+|---|--:|--:|--:|
+| `peak --rows 500000 --tasks 100000 --connections 20000` | 4,010 | 0.52 s | 0 |
+| The `national` command above | 118,520 | 0.58 s | 100% |
+
+The second run saturated its generator, and two million of its calls failed. It has no control run without the archive, so it shows only that the archive followed that rate.

@@ -25,5 +25,10 @@ It cannot help a schedule whose occurrences are exactly the shift apart, such as
 ## Not built
 
 - `init` creates a cluster at version 1. The first release with version 2 must raise it there, or a new cluster needs `upgrade finalize` before its first deploy.
-- The simulator is one binary. Its scenario mixes the members' version ranges, but not their formats or the gateways' releases, and its random seeds mix nothing.
+- The simulator is one binary. Its scenario mixes the members' version ranges but not the gateways', and finalizes only in a build with the test version, which CI does not make. Its random seeds mix nothing.
 - The test build has no builtin of its own, so that counterexample's test checks only that deploys are refused.
+
+## Measurement
+
+One run on a shared 32-core machine, without LTO: `curlew-bench rolling-restart --next-binary PATH --rows 500000 --tasks 100000 --connections 4000 --gateways 2 --duration-s 80`.
+Its 21 restarts and the finalization gave no failed call, gap or violation, and a late share of 0.061%. A restart stalled writes for 18 ms at the median, and 101 ms at most.
