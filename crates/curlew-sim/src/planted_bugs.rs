@@ -101,8 +101,8 @@ pub const BUGS: &[Bug] = &[
         name: "admit-slow-call-once",
         edits: &[(
             "curlew-replica/src/executor/sequencer.rs",
-            "Some(origin) => self.admit_call(",
-            "Some(origin) => matches!(turn, Turn::Finished(_)) || self.admit_call(",
+            "Work::Call(_) => self.admit_call(",
+            "Work::Call(_) => matches!(turn, Turn::Finished(_)) || self.admit_call(",
         )],
     },
     Bug {
