@@ -334,6 +334,40 @@ def test_a_restored_cluster_continues_the_archive_and_an_unrelated_one_is_refuse
     assert export_items(target) == new_ledger.compute_items(seq)
 
 
+def test_a_restore_reuses_no_serial_key_of_another_timeline(ledger: Ledger, tmp_path: Path) -> None:
+    target, cluster = str(tmp_path / "archive"), ledger.cluster
+    keys: list[int] = []
+
+    def add_note(timeline: int) -> None:
+        with follow_cluster(cluster, target):
+            wait_for_archive(target, 0, timeline)
+            wait_for_archive(target, ledger.call_mutation("addNote", text="note"), timeline)
+        keys.append(max(row["id"] for row in parse_lines(cluster.run_command("export", "notes"))))
+
+    def restore_timeline(timeline: int) -> None:
+        for index in range(3):
+            cluster.stop_node(index, signal.SIGKILL)
+            shutil.rmtree(cluster.directory / f"n{index}")
+        for index in range(3):
+            cluster.start_node(index)
+        cluster.run_command("restore", target, f"--timeline={timeline}")
+
+    add_note(timeline=1)
+    cluster.run_command("verify")
+    for index in (1, 2):
+        cluster.stop_node(index, signal.SIGKILL)
+        shutil.rmtree(cluster.directory / f"n{index}")
+    wait_until(lambda: not cluster.is_ready(0), "the majority is lost")
+    cluster.run_command("recover", "--accept-data-loss", "--lost=n1,n2")
+    for index in (1, 2):
+        cluster.start_node(index)
+    add_note(timeline=2)
+    for new_timeline, restored_timeline in enumerate((1, 2, 1), start=3):
+        restore_timeline(restored_timeline)
+        add_note(new_timeline)
+    assert [key >> 32 for key in keys] == [0, 1, 2, 3, 4]
+
+
 def test_retain_removes_old_points_and_keeps_the_whole_window(ledger: Ledger, target: str) -> None:
     with follow_cluster(ledger.cluster, target, "--retain=3s") as follower:
         with ledger.run_load():

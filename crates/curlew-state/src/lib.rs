@@ -56,6 +56,7 @@ pub use outcomes::{Admission, Outcome, PreparedAdmission};
 pub use overlay::{EncodedBatch, LocalCatalog, Overlay};
 pub use read_set::{ReadIndex, ReadInputs, ReadSet, ReadTracker, RecentWrites, TreeSet, WrittenKeys};
 pub use record::{CallOrigin, CallOriginOf, Effect, Origin, Record, TaskOccurrence, Text};
+pub use rows::decode_skipped_block_count;
 pub use size_limit::SizeLimit;
 pub use speculation::{Prediction, SerialCounts, Speculation, SpeculationError, Speculator};
 pub use state::State;

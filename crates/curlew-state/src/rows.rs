@@ -158,6 +158,12 @@ pub(crate) fn skip_serial_blocks(store: &mut impl WriteStore, table: TableId, bl
     write_serial(store, table, serial + skipped_count);
 }
 
+/// Returns how many blocks of serial keys a state has skipped in all restores and recoveries, if the entry with `key`
+/// and `value` is the one of [`SERIALS_TREE`] that holds this count.
+pub fn decode_skipped_block_count(key: &[u8], value: &[u8]) -> Option<u32> {
+    (key == FUTURE_TABLES.0.to_be_bytes()).then(|| (decode_value::<i64>(value) >> 32) as u32)
+}
+
 /// Makes the new `table` start after the skipped keys. Lost records may have created it before, and assigned those.
 pub(crate) fn initialize_serial(store: &mut impl WriteStore, table: TableId) {
     if let serial @ 1.. = read_serial(store, FUTURE_TABLES) {

@@ -7,14 +7,14 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use curlew_archive::{
-    ArchiveError, BaseFile, BaseName, LogFile, LogName, Point, RestorePlan, Store, Target, Timeline,
-    format_range_path, format_time, list_timelines, plan_restore,
+    ArchiveError, BaseFile, LogFile, LogName, Point, RestorePlan, Store, Target, Timeline, format_range_path,
+    format_time, list_timelines, plan_restore,
 };
 use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::BackupSummary;
 use curlew_replica::BackupReplay;
 use curlew_state::{Batch, BatchError, Version};
-use curlew_storage::{Checkpoint, CheckpointStore};
+use curlew_storage::{Checkpoint, CheckpointStore, RangeInfo};
 use curlew_types::Seq;
 use futures_util::{StreamExt, stream};
 use tempfile::TempDir;
@@ -86,19 +86,17 @@ impl LocalBackup {
         loop {
             let base = bases.next().expect("a plan has a base");
             let files = plan.list_log_files(&archive, base).await?;
-            match Self::download_base(
-                ArchivedLog { archive: archive.clone(), plan: plan.clone(), files },
-                base,
-            )
-            .await
-            {
+            match Self::download_base(&archive, &plan.timeline.format_base_path(base), |_| true).await {
                 Err(error)
                     if bases.len() > 0
                         && matches!(error.downcast_ref(), Some(ArchiveError::Damaged { .. })) =>
                 {
                     print_notice(format_args!("warning: {error}; an earlier base is used instead"));
                 }
-                result => return result,
+                result => {
+                    let log = (!files.is_empty()).then(|| ArchivedLog { archive, plan: plan.clone(), files });
+                    return Ok(Self { log, ..result? });
+                }
             }
         }
     }
@@ -116,32 +114,31 @@ impl LocalBackup {
         Ok(Self { store, checkpoint, summary, log: None, _temporary_directory: None })
     }
 
-    async fn download_base(log: ArchivedLog, name: &BaseName) -> anyhow::Result<Self> {
-        let BaseFile { summary, manifest, .. } =
-            log.archive.read_file(&log.plan.timeline.format_base_path(name)).await?;
+    /// Downloads the files of the base at `base_path` whose ranges satisfy `is_needed`.
+    pub async fn download_base(
+        archive: &Store,
+        base_path: &str,
+        is_needed: impl Fn(&RangeInfo) -> bool,
+    ) -> anyhow::Result<Self> {
+        let BaseFile { summary, manifest, .. } = archive.read_file(base_path).await?;
         let directory = create_temporary_directory()?;
         let store = CheckpointStore::new(Arc::new(FileDisk::open(directory.path(), Duration::ZERO)?));
         let checkpoint = store.pin_encoded_manifest(manifest)?;
-        transfer_files(
-            "downloading a base",
-            checkpoint.get_manifest().ranges.iter().enumerate(),
-            |_, range| {
-                let (archive, store, path) =
-                    (log.archive.clone(), store.clone(), format_range_path(range.file_hash));
-                async move {
-                    let contents = archive.read_bytes(&path).await?;
-                    let create_error = |_| {
-                        archive.create_damage_error(&path, "its contents do not match the hash in its name")
-                    };
-                    range.check_contents(&contents).map_err(create_error)?;
-                    block_in_place(|| store.store_range(&range, &contents))
-                        .context("cannot store the base in TMPDIR")
-                }
-            },
-        )
+        let ranges =
+            checkpoint.get_manifest().ranges.iter().enumerate().filter(|(_, range)| is_needed(range));
+        transfer_files("downloading a base", ranges, |_, range| {
+            let (archive, store, path) = (archive.clone(), store.clone(), format_range_path(range.file_hash));
+            async move {
+                let contents = archive.read_bytes(&path).await?;
+                let create_error =
+                    |_| archive.create_damage_error(&path, "its contents do not match the hash in its name");
+                range.check_contents(&contents).map_err(create_error)?;
+                block_in_place(|| store.store_range(&range, &contents))
+                    .context("cannot store the base in TMPDIR")
+            }
+        })
         .await?;
-        let log = (!log.files.is_empty()).then_some(log);
-        Ok(Self { store, checkpoint, summary, log, _temporary_directory: Some(directory) })
+        Ok(Self { store, checkpoint, summary, log: None, _temporary_directory: Some(directory) })
     }
 
     /// Returns the state at the chosen point.

@@ -33,7 +33,7 @@ pub struct Options {
     /// Pause every task before the cluster starts, so that overdue ones wait for `curlew resume`
     #[arg(long)]
     pause_tasks: bool,
-    /// Skip N times 2^32 serial keys [default: one more than the last restore from TARGET]
+    /// Skip N times 2^32 serial keys [default: enough to pass TARGET's restores and timelines]
     #[arg(long = "serial-blocks", value_name = "N")]
     serial_block_count: Option<u16>,
     #[command(flatten)]
@@ -65,7 +65,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     transfer_files("uploading", missing_ranges, upload).await.context("nothing was restored")?;
 
     let serial_block_count =
-        reserve_serial_blocks(&Store::open(&options.target)?, options.serial_block_count).await?;
+        reserve_serial_blocks(&Store::open(&options.target)?, checkpoint, options.serial_block_count).await?;
     let spinner = create_spinner("loading the backup and verifying its state hash");
     let finish = RestoreRequest::Finish {
         summary: summary.clone(),
