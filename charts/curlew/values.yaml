@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the procedures.
+# docs/operations/deployment.md has the procedures.
 
 image:
   # An image of the repository's Dockerfile.
