@@ -127,20 +127,11 @@ impl<Item: FlowItem> FairQueue<Item> {
         self.get_size().0 == 0
     }
 
-    /// Returns the items of `share`, or all items while they are in arrival order.
-    pub fn count_backlog(&self, share: &Share) -> usize {
-        self.count_flow_backlog(share.is_urgent(), || FlowIds::new(share, &None))
-    }
-
-    /// Returns [`Self::count_backlog`] for the share of `item`.
+    /// Returns the items of the share of `item`, or all items while they are in arrival order.
     pub fn count_item_backlog(&self, item: &Item) -> usize {
-        self.count_flow_backlog(item.is_urgent(), || item.get_flow_ids())
-    }
-
-    fn count_flow_backlog(&self, is_urgent: bool, get_ids: impl FnOnce() -> FlowIds) -> usize {
         match () {
-            () if is_urgent => 0,
-            () if self.is_fair() => self.count_share_items(get_ids()),
+            () if item.is_urgent() => 0,
+            () if self.is_fair() => self.count_share_items(item.get_flow_ids()),
             () => self.arrivals.get_size().0,
         }
     }
@@ -194,7 +185,8 @@ impl<Item: FlowItem> FairQueue<Item> {
         }
     }
 
-    fn is_fair(&self) -> bool {
+    /// Returns whether the items are in fair order.
+    pub fn is_fair(&self) -> bool {
         self.shares.get_size().0 > 0
     }
 

@@ -50,7 +50,8 @@ fn a_procedure_with_many_callers_gets_the_time_of_a_procedure_with_one() {
     (0..200).for_each(|_| queue.push_back(create_item("accept", "ann", 1)));
     queue.enable_fairness();
     let flood_count = (0..300).filter(|_| run_next(&mut queue) == 2).count();
-    assert_eq!((flood_count, queue.count_backlog(&Share::Calls("flood".into()))), (100, 900));
+    let flood_ids = FlowIds::new(&Share::Calls("flood".into()), &None);
+    assert_eq!((flood_count, queue.count_share_items(flood_ids)), (100, 900));
 }
 
 #[test]

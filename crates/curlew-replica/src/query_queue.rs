@@ -2,20 +2,20 @@
 //!
 //! The workers share the queue, so any of them can take over the jobs and the answers behind a slow query.
 //! Its lock is never held while a query runs or a socket is written. While queries are fast, a worker takes it only once
-//! for each [`JobBatch`].
+//! for each [`JobBatch`], also in a backlog: all workers then run, and would otherwise wait for each other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
-use curlew_queue::{Caller, FAIRNESS_DELAY, FairQueue, QueueItem, Share};
+use curlew_queue::{Caller, FAIRNESS_DELAY, FairQueue, FlowIds, FlowItem};
 use curlew_types::limits::{MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUERIES};
 use curlew_types::{CallError, SystemCode};
 use parking_lot::Mutex;
 
 use crate::executor::BlamedWork;
-use crate::query_batch::JobBatch;
+use crate::query_batch::{FinishedJob, JobBatch};
 use crate::query_worker::{QueryRequest, QueryWork};
 use crate::{LinkId, Measurement, Outbox, Output, Queue, Stage, WorkId};
 
@@ -28,6 +28,8 @@ const MIN_LOAD_QUERY_COUNT: u32 = 500;
 const MAX_ANSWER_DELAY: Duration = Duration::from_micros(500);
 /// The jobs that a worker takes besides the one that it starts. They must start within [`MAX_ANSWER_DELAY`].
 const MAX_BATCH_JOB_COUNT: usize = 48;
+/// Each run has this share in the mean run time.
+const RUN_TIME_WEIGHT_DIVISOR: u32 = 32;
 /// With fewer waiting jobs the lock is hardly contended, and they stay available to every worker.
 const MIN_BATCH_JOB_COUNT: usize = 4;
 /// A caller with a job that runs this long counts as slow.
@@ -49,8 +51,12 @@ struct QueueState {
     /// When each stops counting as slow. Each entry cost a worker `SLOW_RUN_TIME`, which bounds their number.
     slow_callers: BTreeMap<Caller, Duration>,
     answers: Vec<(LinkId, LinkResponse)>,
-    /// When the first of `answers` was added.
+    /// When the earliest job of `answers`, or its batch, started.
     answered_at: Duration,
+    /// A moving average, which sizes the batches.
+    mean_run_time: Duration,
+    /// An empty buffer for [`Self::drain_batches`].
+    finished_jobs: Vec<FinishedJob>,
     waits: QueryWaits,
     blamed_work: BlamedWork,
 }
@@ -66,6 +72,7 @@ pub(crate) struct Job {
     pub request: QueryRequest,
     /// The work that was blamed when the job started.
     pub blamed_work: BlamedWork,
+    flow_ids: FlowIds,
     /// When it was queued, and once it runs, when it started.
     since: Duration,
     /// The jobs of a batch have that of the job before them.
@@ -81,16 +88,27 @@ struct RunningJob {
     batch: Option<JobBatch>,
 }
 
-impl QueueItem for Job {
-    fn get_share(&self) -> &Share {
-        &self.request.share
-    }
-
+impl Job {
     fn get_caller(&self) -> &Caller {
         self.request.auth.get_caller()
     }
 
-    fn size_bytes(&self) -> usize {
+    fn finish(&self, now: Duration, answer: Option<LinkResponse>) -> FinishedJob {
+        let (link, run_time) = (self.request.work.get_link(), now.saturating_sub(self.since));
+        FinishedJob { link, answer, flow_ids: self.flow_ids, run_time }
+    }
+}
+
+impl FlowItem for Job {
+    fn get_flow_ids(&self) -> FlowIds {
+        self.flow_ids
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.request.share.is_urgent()
+    }
+
+    fn get_size_bytes(&self) -> usize {
         let room_bytes: usize = self.request.rooms.iter().map(|room| room.len()).sum();
         room_bytes + self.request.call.as_ref().map_or(0, |(_, arguments)| arguments.payload.0.len())
     }
@@ -107,6 +125,8 @@ impl QueryQueue {
             slow_callers: BTreeMap::new(),
             answers: Vec::new(),
             answered_at: Duration::ZERO,
+            mean_run_time: Duration::ZERO,
+            finished_jobs: Vec::new(),
             waits: QueryWaits::default(),
             blamed_work: BlamedWork::default(),
         })))
@@ -121,7 +141,8 @@ impl QueryQueue {
     ) {
         let waiting = &mut self.0.lock().waiting;
         for request in requests {
-            let job = Job { request, blamed_work: BlamedWork::default(), since: now, id: 0 };
+            let flow_ids = FlowIds::new(&request.share, request.auth.get_caller());
+            let job = Job { request, blamed_work: BlamedWork::default(), flow_ids, since: now, id: 0 };
             if waiting.has_capacity_for(&job, MAX_WAITING_QUERIES, MAX_PENDING_BYTES) {
                 waiting.push_back(job);
             } else {
@@ -156,19 +177,24 @@ impl QueryQueue {
     pub(crate) fn exchange_job(
         &self,
         now: Duration,
-        mut finished: Option<(&Job, Option<LinkResponse>)>,
+        finished: Option<(&Job, Option<LinkResponse>)>,
         batch: &JobBatch,
         outbox: &mut Outbox,
     ) -> Option<Job> {
-        if let Some(job) = finished.as_mut().and_then(|(_, answer)| batch.start_job(now, answer)) {
+        let (finished_id, mut finished) =
+            finished.map(|(job, answer)| (job.id, job.finish(now, answer))).unzip();
+        if finished.is_some()
+            && let Some(job) = batch.start_job(now, &mut finished)
+        {
             outbox.record(Measurement::StageFinished(Stage::QueryQueue, job.since));
             return Some(Job { since: now, ..job });
         }
         let state = &mut *self.0.lock();
-        state.drain_batches(now, finished.as_ref().map(|(job, _)| job.id));
+        state.drain_batches(now, finished_id);
         state.mark_slow_callers(now);
+        state.running.retain(|running| Some(running.id) != finished_id);
         match finished {
-            Some((job, answer)) => state.finish_job(now, job, answer),
+            Some(job) => state.finish_job(now.saturating_sub(job.run_time), job),
             None => state.is_waking = false,
         }
         let job = state.start_job(now, outbox);
@@ -238,62 +264,67 @@ impl QueueState {
 
     /// Records the wait of `job`, which leaves the queue.
     fn prepare_job(&mut self, now: Duration, job: &mut Job) {
+        let backlog_count = self.waiting.count_item_backlog(job);
         if let QueryWork::Call(address) = &mut job.request.work {
-            address.record_wait(
-                now.saturating_sub(job.since),
-                &job.request.share,
-                self.waiting.count_backlog(&job.request.share),
-            );
+            address.record_wait(now.saturating_sub(job.since), &job.request.share, backlog_count);
         }
         self.waits.query_count += 1;
         self.waits.total_wait += now.saturating_sub(job.since);
         job.blamed_work.clone_from(&self.blamed_work);
     }
 
-    /// Moves the next jobs of the link whose job has just started to `batch`, unless they need the fair order.
+    /// Moves the jobs that follow the one that has just started to `batch`. While no job has waited long, it takes only
+    /// that job's link's, and leaves the others to the threads that have read them.
     fn fill_batch(&mut self, now: Duration, batch: &JobBatch) {
-        let running = self.running.last_mut().expect("a job has just started");
-        let (id, link) = (running.id, running.link);
-        let is_eligible = |job: &Job| job.request.work.get_link() == link && now < job.since + FAIRNESS_DELAY;
-        if self.waiting.get_size().0 < MIN_BATCH_JOB_COUNT || !self.waiting.peek().is_some_and(is_eligible) {
+        let running = self.running.last().expect("a job has just started");
+        let (id, link, is_fair) = (running.id, running.link, self.waiting.is_fair());
+        let is_eligible = |state: &Self| {
+            state.waiting.peek().is_some_and(|job| {
+                (is_fair || job.request.work.get_link() == link && now < job.since + FAIRNESS_DELAY)
+                    && !state.slow_callers.contains_key(job.get_caller())
+            })
+        };
+        // A job that returns to the queue loses its position in the fair order, so a batch should end in time.
+        let max_count = (MAX_ANSWER_DELAY / 2).div_duration_f32(self.mean_run_time) as usize;
+        let max_count = if is_fair { max_count.min(MAX_BATCH_JOB_COUNT) } else { MAX_BATCH_JOB_COUNT };
+        if self.waiting.get_size().0.min(max_count) < MIN_BATCH_JOB_COUNT || !is_eligible(self) {
             return;
         }
-        running.batch = Some(batch.clone());
+        self.running.last_mut().expect("a job has just started").batch = Some(batch.clone());
         let jobs = std::iter::from_fn(|| {
-            self.waiting
-                .peek()
-                .filter(|job| is_eligible(job) && !self.slow_callers.contains_key(job.get_caller()))?;
-            let mut job = self.waiting.pop()?;
+            let mut job = is_eligible(self).then(|| self.waiting.pop())??;
             self.prepare_job(now, &mut job);
             Some(Job { id, ..job })
         });
-        batch.add_jobs(jobs.take(MAX_BATCH_JOB_COUNT), now + MAX_ANSWER_DELAY);
+        batch.add_jobs(jobs.take(max_count), now + MAX_ANSWER_DELAY);
     }
 
     /// Takes back the jobs and the answers of every overdue batch, and of that of the job `finished_id`.
     fn drain_batches(&mut self, now: Duration, finished_id: Option<u64>) {
-        for RunningJob { id, link, caller, started_at, batch } in &mut self.running {
-            if let Some(batch) =
-                batch.take_if(|_| finished_id == Some(*id) || now >= *started_at + MAX_ANSWER_DELAY)
-            {
-                self.answered_at =
-                    if self.answers.is_empty() { *started_at } else { self.answered_at.min(*started_at) };
-                if let Some(last_start) = batch
-                    .drain(|job| self.waiting.push_front(job), |answer| self.answers.push((*link, answer)))
-                {
-                    (*caller, *started_at) = last_start;
-                }
+        for index in 0..self.running.len() {
+            let RunningJob { id, caller, started_at, batch, .. } = &mut self.running[index];
+            let is_due = finished_id == Some(*id) || now >= *started_at + MAX_ANSWER_DELAY;
+            let Some(batch) = batch.take_if(|_| is_due) else { continue };
+            let (batch_started_at, mut finished_jobs) =
+                (*started_at, std::mem::take(&mut self.finished_jobs));
+            if let Some(last_start) = batch.drain(|job| self.waiting.push_front(job), &mut finished_jobs) {
+                (*caller, *started_at) = last_start;
             }
+            finished_jobs.drain(..).for_each(|job| self.finish_job(batch_started_at, job));
+            self.finished_jobs = finished_jobs;
         }
     }
 
-    fn finish_job(&mut self, now: Duration, job: &Job, answer: Option<LinkResponse>) {
-        self.running.retain(|running| running.id != job.id);
-        self.waiting.charge(job, now.saturating_sub(job.since));
-        if self.answers.is_empty() {
-            self.answered_at = job.since;
-        }
-        self.answers.extend(answer.map(|answer| (job.request.work.get_link(), answer)));
+    /// Charges `job`, and queues its answer as if it had waited since `started_at`.
+    fn finish_job(&mut self, started_at: Duration, job: FinishedJob) {
+        self.waiting.charge_flows(job.flow_ids, job.run_time);
+        // One long run is more often a preempted thread than a change in the queries.
+        let sample = job.run_time.min(MAX_ANSWER_DELAY);
+        self.mean_run_time =
+            (self.mean_run_time * (RUN_TIME_WEIGHT_DIVISOR - 1) + sample) / RUN_TIME_WEIGHT_DIVISOR;
+        self.answered_at =
+            if self.answers.is_empty() { started_at } else { self.answered_at.min(started_at) };
+        self.answers.extend(job.answer.map(|answer| (job.link, answer)));
     }
 
     fn send_answers(&mut self, is_due: impl Fn(LinkId) -> bool, outbox: &mut Outbox) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::link::LinkResponse;
-use curlew_queue::Share;
+use curlew_queue::{FAIRNESS_DELAY, Share};
 use curlew_script::Interpreter;
 use curlew_state::State;
 use curlew_types::Auth;
@@ -21,9 +21,13 @@ use crate::room_access::RuleEvaluator;
 use crate::{LinkId, Outbox, Output, ReplyAddress};
 
 fn submit_jobs(queue: &QueryQueue, now: Duration, subject: &str, job_count: usize) {
+    submit_link_jobs(queue, now, LinkId(1), subject, job_count);
+}
+
+fn submit_link_jobs(queue: &QueryQueue, now: Duration, link: LinkId, subject: &str, job_count: usize) {
     let version = State::new().publish();
     let create_request = |_| QueryRequest {
-        work: QueryWork::Call(ReplyAddress::new(LinkId(1), 1)),
+        work: QueryWork::Call(ReplyAddress::new(link, 1)),
         share: Share::Calls("read".into()),
         version: version.clone(),
         time_ms: 0,
@@ -120,6 +124,48 @@ fn a_slow_query_in_a_workers_batch_gives_back_the_rest_and_counts_against_its_ow
     }
     let (job, next_count) = exchange_batched_job(&queue, now, slow_job.as_ref(), &batch);
     assert_eq!((job.unwrap().request.auth.subject.as_deref(), answer_count + next_count), (Some("slow"), 6));
+}
+
+/// Runs one worker from `FAIRNESS_DELAY` on until the queue is empty. Returns the subjects in the order of their jobs.
+fn run_backlog(queue: &QueryQueue, run_time: Duration) -> Vec<Arc<str>> {
+    let (batch, mut now, mut subjects) = (JobBatch::default(), FAIRNESS_DELAY, Vec::new());
+    let mut job = exchange_batched_job(queue, now, None, &batch).0;
+    while let Some(finished) = job {
+        subjects.extend(finished.request.auth.subject.clone());
+        now += run_time;
+        job = exchange_batched_job(queue, now, Some(&finished), &batch).0;
+    }
+    subjects
+}
+
+#[test]
+fn a_worker_takes_a_backlog_of_several_links_as_one_batch() {
+    let (queue, batch, now) = (QueryQueue::new(2), JobBatch::default(), FAIRNESS_DELAY);
+    (0..10).for_each(|index| submit_link_jobs(&queue, Duration::ZERO, LinkId(index), &index.to_string(), 1));
+    let mut job = exchange_batched_job(&queue, now, None, &batch).0;
+    assert!(exchange_job(&queue, now, None).0.is_none());
+
+    let (mut job_count, mut outbox) = (0, Outbox::new("n1".into()));
+    while let Some(finished) = job {
+        job_count += 1;
+        let answer = Some(LinkResponse::Subscribed { id: finished.request.work.get_link().0 });
+        job = queue.exchange_job(now, Some((&finished, answer)), &batch, &mut outbox);
+    }
+    let is_on_own_link = |output: &Output| matches!(output, Output::Link(link, LinkResponse::Subscribed { id }) if link.0 == *id);
+    assert_eq!((job_count, outbox.drain().filter(is_on_own_link).count()), (10, 10));
+}
+
+#[test]
+fn batches_keep_a_backlog_fair_between_callers() {
+    for run_time_us in [2, 20, 2_000] {
+        let queue = QueryQueue::new(2);
+        submit_jobs(&queue, Duration::ZERO, "heavy", 2_000);
+        submit_jobs(&queue, Duration::ZERO, "light", 100);
+        let subjects = run_backlog(&queue, Duration::from_micros(run_time_us));
+        let last_light_index = subjects.iter().rposition(|subject| &**subject == "light").unwrap();
+        assert_eq!(subjects.len(), 2_100);
+        assert!(last_light_index < 300, "{last_light_index} with runs of {run_time_us} µs");
+    }
 }
 
 #[test]
