@@ -246,7 +246,9 @@ impl<'a> Measurer<'a> {
             metrics.accept.add(is_late);
         }
         metrics.slots.entry(slot).or_default().add(is_late);
-        if ends.iter().flatten().all(|client| client.stayed_connected(owed_us.clone())) {
+        // A client notices the silent loss of its gateway only seconds later.
+        let transit_us = scheduled_us..received_us.unwrap_or(owed_us.end).max(owed_us.end);
+        if ends.iter().flatten().all(|client| client.stayed_connected(transit_us.clone())) {
             metrics.surviving.add(is_late);
         }
         match latency_us {

@@ -435,6 +435,16 @@ impl Consensus {
         own_delay.or(self.node.paths.compute_delay(self.node.context.run_time, name))
     }
 
+    /// Notes that a connection to `peer` loses packets, which counts as `delay`. Repeat it while the loss lasts.
+    pub fn record_loss_delay(&mut self, peer: &NodeName, delay: Duration) {
+        self.node.paths.record_loss_delay(self.node.context.run_time, peer, delay);
+    }
+
+    /// Returns the delay that the packet loss on most of this node's paths counts as.
+    pub fn compute_loss_delay(&self) -> Duration {
+        self.node.paths.compute_common_loss_delay(self.node.context.run_time)
+    }
+
     /// Removes a member. A leader hands over before it is removed.
     pub fn remove_member(&mut self, now: Duration, id: u64, name: NodeName) {
         self.start_operation(now, id, Request::Change(MemberChange::Remove { name }));

@@ -106,6 +106,9 @@ pub(crate) struct Ping {
     pub follows_entries: bool,
     /// By how much the sender's own pings on this path exceed its distance.
     pub queue_delay: Duration,
+    /// The delay that the loss of the sender's packets on this path counts as.
+    #[serde(default)]
+    pub loss_delay: Duration,
     pub padding: String,
 }
 

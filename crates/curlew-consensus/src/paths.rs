@@ -2,7 +2,8 @@
 //!
 //! A path's *distance* is its shortest recent round trip. Its *delay* is the mean round trip of pings, which queue behind
 //! the log's entries and include full-size packets. The mean counts retransmissions, which a median would miss. An
-//! unanswered ping counts with its present age, so the delay rises before any answer arrives.
+//! unanswered ping counts with its present age, so the delay rises before any answer arrives. The path's *loss
+//! delay*, which the transport measures, is added.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,6 +26,8 @@ const PADDING_PERIOD: u64 = 4;
 const DISTANCE_WINDOW_LENGTH: usize = 24;
 /// An entry of this size would delay the pings of any leader, so they bypass the entries until it has committed.
 const MIN_LARGE_ENTRY_BYTES: u64 = 64 << 10;
+/// How long a connection's loss delay counts. The transport repeats it every 200 ms.
+const LOSS_DELAY_LIFETIME: Duration = Duration::from_millis(500);
 
 /// All times are `run_time`.
 #[derive(Default)]
@@ -47,11 +50,24 @@ struct Path {
     pings: VecDeque<(Duration, Option<Duration>)>,
     /// The [`Ping::queue_delay`] that the peer last sent. A node that gets little CPU time is slow only to its peers.
     reported_queue_delay: Duration,
+    /// The recent loss delays of this node's connections to the peer, each with its expiry.
+    loss_delays: Vec<(Duration, Duration)>,
+    /// The [`Ping::loss_delay`] that the peer last sent.
+    reported_loss_delay: Duration,
 }
 
 impl Path {
     fn get_distance(&self) -> Duration {
         self.probe_round_trips.iter().copied().min().unwrap_or_default()
+    }
+
+    fn get_own_loss_delay(&self, run_time: Duration) -> Duration {
+        let current = self.loss_delays.iter().filter(|(_, expires_at)| run_time < *expires_at);
+        current.map(|(delay, _)| *delay).max().unwrap_or_default()
+    }
+
+    fn get_loss_delay(&self, run_time: Duration) -> Duration {
+        self.get_own_loss_delay(run_time).max(self.reported_loss_delay)
     }
 
     fn compute_queue_delay(&self, run_time: Duration) -> Duration {
@@ -70,7 +86,23 @@ impl Paths {
 
     pub fn compute_delay(&self, run_time: Duration, name: &NodeName) -> Option<Duration> {
         let path = self.paths.get(name)?;
-        Some(path.get_distance() + path.compute_queue_delay(run_time).max(path.reported_queue_delay))
+        let queue_delay = path.compute_queue_delay(run_time).max(path.reported_queue_delay);
+        Some(path.get_distance() + queue_delay + path.get_loss_delay(run_time))
+    }
+
+    /// Returns the loss delay that more than half of the paths have. One lossy peer says nothing about this node.
+    pub fn compute_common_loss_delay(&self, run_time: Duration) -> Duration {
+        let delays = self.paths.values().map(|path| path.get_loss_delay(run_time));
+        let is_common =
+            |delay: &Duration| delays.clone().filter(|other| other >= delay).count() * 2 > self.paths.len();
+        delays.clone().filter(is_common).max().unwrap_or_default()
+    }
+
+    pub fn record_loss_delay(&mut self, run_time: Duration, name: &NodeName, delay: Duration) {
+        if let Some(path) = self.paths.get_mut(name) {
+            path.loss_delays.retain(|(_, expires_at)| run_time < *expires_at);
+            path.loss_delays.push((delay, run_time + LOSS_DELAY_LIFETIME));
+        }
     }
 
     /// Returns whether this process was lately paused. Its peers' pings show that, and its own do not.
@@ -107,10 +139,12 @@ impl Paths {
             (ping.follows_entries, ping.padding) = (false, String::new());
         }
         let Some(path) = self.paths.get_mut(from) else { return };
-        path.reported_queue_delay = ping.queue_delay.min(PING_INTERVAL * PING_WINDOW_LENGTH as u32);
+        [path.reported_queue_delay, path.reported_loss_delay] = [ping.queue_delay, ping.loss_delay]
+            .map(|delay| delay.min(PING_INTERVAL * PING_WINDOW_LENGTH as u32));
         if !ping.is_answer {
             let queue_delay = path.compute_queue_delay(context.run_time);
-            context.send(from, Body::Ping(Ping { is_answer: true, queue_delay, ..ping }));
+            let loss_delay = path.get_own_loss_delay(context.run_time);
+            context.send(from, Body::Ping(Ping { is_answer: true, queue_delay, loss_delay, ..ping }));
         } else if let Some((sent_at, round_trip)) = path.pings.iter_mut().find(|(at, _)| *at == ping.sent_at)
         {
             round_trip.get_or_insert(context.run_time - *sent_at);
@@ -135,7 +169,7 @@ impl Paths {
         for (name, path) in &mut self.paths {
             if !is_pinging || group.get_membership().get_voters().all(|(_, voter)| voter != name) {
                 path.pings.clear();
-                path.reported_queue_delay = Duration::ZERO;
+                (path.reported_queue_delay, path.reported_loss_delay) = (Duration::ZERO, Duration::ZERO);
                 continue;
             }
             if path.pings.len() == PING_WINDOW_LENGTH {
@@ -147,6 +181,7 @@ impl Paths {
                 is_answer: false,
                 follows_entries,
                 queue_delay: path.compute_queue_delay(run_time),
+                loss_delay: path.get_own_loss_delay(run_time),
                 padding: create_probe_padding(
                     follows_entries && self.round_count.is_multiple_of(PADDING_PERIOD),
                 ),

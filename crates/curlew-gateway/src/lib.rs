@@ -36,6 +36,6 @@ pub use cors::OriginPattern;
 pub use descriptors::DescriptorRange;
 pub use metrics::{Metrics, Registry};
 pub use rate_limits::RateLimits;
-pub use server::{Gateway, GatewayHandle};
+pub use server::{Gateway, GatewayHandle, TcpInfo, read_tcp_info};
 pub use verifier::{TokenAuthority, TokenVerifier};
 pub use wire::FrameDecoder;

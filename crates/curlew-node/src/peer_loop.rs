@@ -51,8 +51,13 @@ impl PeerLoop {
     fn run_thread(&self) -> ! {
         loop {
             let mut pending = PendingSteps::default();
-            self.poller
+            let loss_delays = self
+                .poller
                 .read_messages(|peer, message| pending = pending.merge(self.deliver_message(peer, message)));
+            for (peer, delay) in loss_delays {
+                let input = Output::Driver(DriverInput::PeerLossDelay(peer, delay));
+                pending = pending.merge(self.dispatcher.deliver_input(input));
+            }
             self.dispatcher.run_blocking_steps(pending);
         }
     }

@@ -4,6 +4,8 @@
 
 mod backoff;
 mod delay;
+mod loss;
 
 pub use backoff::{Backoff, Penalty};
 pub use delay::{Delay, Evidence, is_clearly_slower, is_within_margin};
+pub use loss::{LossMeter, SegmentCounts};

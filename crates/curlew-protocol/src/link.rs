@@ -131,6 +131,9 @@ pub enum LinkRequest {
         padding: String,
         /// Whether the link carries the stream of a shard with traffic. The leadership stays near such nodes.
         has_clients: bool,
+        /// Whether the shard has lately moved its stream away, because this node was slow.
+        #[serde(default)]
+        is_avoiding: bool,
     },
     /// Answered by `ReturnedCredits` at once, even if the node does not serve.
     SpentCredits(Credits),
@@ -415,6 +418,12 @@ pub struct NodeLoad {
     /// Whether this link's stream may now move to a node with fewer streams. A node's streams take turns, because
     /// all of them would otherwise react to the same counts.
     pub is_balancing_turn: bool,
+    /// The delay that the packet loss on most of the node's paths to its peers counts as.
+    #[serde(default)]
+    pub loss_delay_us: u32,
+    /// Whether some shard avoids the node. It may be slow only under load, so balancing sends it no stream.
+    #[serde(default)]
+    pub is_avoided: bool,
 }
 
 /// The load of one gateway process.
@@ -440,6 +449,9 @@ pub struct GatewayHealth {
     pub is_slow: bool,
     /// Whether the shard still follows a [`HealthVerdict::Withdraw`].
     pub is_withdrawn: bool,
+    /// Whether it has lately withdrawn. It may be slow only with clients, so balancing sends it none.
+    #[serde(default)]
+    pub is_on_probation: bool,
 }
 
 /// What the leader concludes from comparing a gateway with the others.

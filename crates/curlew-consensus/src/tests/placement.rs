@@ -82,6 +82,35 @@ fn slow_leader_hands_over_within_two_seconds_and_is_retried_ever_more_rarely() {
     }
 }
 
+/// Runs load for `duration` while the nodes lose the packets that they send on the paths `(from, to)`.
+fn run_lossy_load(cluster: &mut Cluster, paths: &[(usize, usize)], duration: Duration) {
+    for _ in 0..duration.as_millis() / 200 {
+        for &(from, to) in paths {
+            cluster.call(from, |consensus, _| consensus.record_loss_delay(&get_name(to), milliseconds(30)));
+        }
+        run_load(cluster, milliseconds(200));
+    }
+}
+
+#[test]
+fn packet_loss_in_either_direction_moves_the_leadership_only_from_the_lossy_node() {
+    for (seed, is_ingress) in [(1, false), (2, true)] {
+        let mut cluster = Cluster::start(5, seed);
+        let (leader, term) = (cluster.get_leader(), get_term(&cluster));
+        for lossy in [(leader + 1) % 5, leader] {
+            let others = (0..5).filter(|other| *other != lossy);
+            let paths =
+                Vec::from_iter(others.map(|other| if is_ingress { (other, lossy) } else { (lossy, other) }));
+            run_lossy_load(&mut cluster, &paths, seconds(2));
+            for index in 0..5 {
+                let delay = cluster.call(index, |consensus, _| consensus.compute_loss_delay());
+                assert_eq!(delay, Some(milliseconds(if index == lossy { 30 } else { 0 })), "node {index}");
+            }
+            assert_eq!(get_term(&cluster).0, term.0 + u64::from(lossy == leader));
+        }
+    }
+}
+
 #[test]
 fn successive_slow_leaders_are_each_replaced_at_once() {
     let mut cluster = Cluster::start(5, 1);

@@ -206,6 +206,8 @@ pub(super) fn welcome_connection(shard: &mut ShardState, id: ConnectionId) {
             token_expires_ms: connection.identity.expires_ms,
         };
         outbox::send_frame(shard, id, &welcome);
+        let (moves, context) = shard.borrow_moves();
+        moves.record_welcome(&context, id);
     }
     operations::advance_operations(shard, id);
 }

@@ -156,10 +156,25 @@ impl Moves {
     ) -> Option<DisconnectReason> {
         let is_full = max_connections.is_some_and(|limit| context.config.connections.get_count() > limit);
         let isolation = self.is_isolated.then(|| call_refusal.unwrap_or(DisconnectReason::NoMajority));
-        let is_slow = max_connections.is_some() && context.upstream.get_health().is_withdrawn(context.now);
+        let health = context.upstream.get_health();
+        let is_slow = match max_connections {
+            None => false,
+            Some(UNLIMITED_CONNECTIONS) => health.is_withdrawn(context.now),
+            Some(_) => health.is_on_probation(context.now),
+        };
         isolation
             .or(is_slow.then_some(DisconnectReason::SlowGateway))
             .or(is_full.then_some(DisconnectReason::Unbalanced))
+    }
+
+    /// Advises the new connection `id` at once if the gateway is slow, because the next pass may be minutes away.
+    pub fn record_welcome(&mut self, context: &MoveContext<'_>, id: ConnectionId) {
+        if context.upstream.get_health().must_shed_clients(context.now)
+            && context.connections[id].can_move()
+            && !self.advices.contains_key(&id)
+        {
+            self.schedule_advice(id, context.now, DisconnectReason::SlowGateway, 0);
+        }
     }
 
     /// Looks for an isolation, and sends the clients of a slow gateway away.

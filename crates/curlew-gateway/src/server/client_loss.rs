@@ -1,4 +1,4 @@
-//! Measures the packet loss on the paths to a gateway's clients, against its own past. See `journal/slow-gateways.md`.
+//! Measures the packet loss and the delay on the paths to a gateway's clients, against its own past. See `journal/slow-gateways.md`.
 //!
 //! Each shard reads the kernel's counters of some sockets before a write, and again after a retransmission timeout.
 
@@ -20,7 +20,11 @@ const WINDOW_DURATION: Duration = Duration::from_secs(3);
 const BASELINE_DURATION: Duration = Duration::from_secs(600);
 /// Chance alone exceeds twice the expected number of lossy clients by this many in about one window of a million.
 const CLIENT_COUNT_MARGIN: f64 = 8.0;
-/// The excess delay that lossy paths count as. It is what a quiet connection waits for a lost segment.
+/// A connection is *delayed* if its round trip exceeds its shortest by this, which delayed acknowledgements do not cause.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// Fewer samples show no common delay.
+const MIN_DELAY_SAMPLE_COUNT: usize = 100;
+/// The excess delay that lossy or delayed paths count as. It is what a quiet connection waits for a lost segment.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 struct Sample {
@@ -28,6 +32,7 @@ struct Sample {
     descriptor: RawFd,
     segment_count: u32,
     has_loss: bool,
+    is_delayed: bool,
 }
 
 /// The samples of all shards of a gateway.
@@ -37,21 +42,40 @@ pub(super) struct LossWindow {
     /// Decaying sums of the samples that have left the window.
     past_segment_count: f64,
     past_loss_count: f64,
+    past_sample_count: f64,
+    past_delayed_count: f64,
     updated_at: Option<Instant>,
 }
 
 impl LossWindow {
-    /// Returns whether clearly more clients lose segments than did before. A client counts once, however much it loses.
-    fn detect_excess_loss(&mut self, now: Instant) -> bool {
+    /// Returns whether the paths to the clients are clearly worse than they were.
+    fn detect_degradation(&mut self, now: Instant) -> bool {
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
         let weight = (-elapsed.div_duration_f64(BASELINE_DURATION)).exp();
         self.past_segment_count *= weight;
         self.past_loss_count *= weight;
+        self.past_sample_count *= weight;
+        self.past_delayed_count *= weight;
         while let Some(sample) = self.samples.pop_front_if(|sample| now >= sample.ended_at + WINDOW_DURATION)
         {
             self.past_segment_count += f64::from(sample.segment_count);
             self.past_loss_count += f64::from(sample.has_loss);
+            self.past_sample_count += 1.0;
+            self.past_delayed_count += f64::from(sample.is_delayed);
         }
+        self.has_excess_loss() || self.has_excess_delay()
+    }
+
+    /// Returns whether the share of delayed samples exceeds twice its past value by a third.
+    fn has_excess_delay(&self) -> bool {
+        let delayed_count = self.samples.iter().filter(|sample| sample.is_delayed).count();
+        let past_share = (self.past_delayed_count + 1.0) / (self.past_sample_count + 1.0);
+        self.samples.len() >= MIN_DELAY_SAMPLE_COUNT
+            && delayed_count as f64 > self.samples.len() as f64 * (2.0 * past_share + 1.0 / 3.0)
+    }
+
+    /// Returns whether clearly more clients lose segments than did before. A client counts once, however much it loses.
+    fn has_excess_loss(&self) -> bool {
         let segment_count: f64 = self.samples.iter().map(|sample| f64::from(sample.segment_count)).sum();
         let lossy_descriptors: HashSet<RawFd> =
             self.samples.iter().filter(|sample| sample.has_loss).map(|sample| sample.descriptor).collect();
@@ -104,17 +128,22 @@ impl LossSampler {
         let (mut samples, ended_at) = (Vec::new(), Instant::now());
         while let Some((id, _, start)) = self.pending.pop_front_if(|(_, ends_at, _)| now >= *ends_at) {
             let Some(socket) = find_socket(id) else { continue };
-            samples.extend(read_tcp_info(socket).map(|end| Sample {
-                ended_at,
-                descriptor: socket.as_raw_fd(),
-                segment_count: end.sent_segment_count.wrapping_sub(start.sent_segment_count),
-                has_loss: end.retransmission_count.wrapping_sub(start.retransmission_count)
-                    > end.duplicate_count.wrapping_sub(start.duplicate_count),
+            samples.extend(read_tcp_info(socket).map(|end| {
+                Sample {
+                    ended_at,
+                    descriptor: socket.as_raw_fd(),
+                    // A stalled connection sends nothing until its next timeout.
+                    segment_count: (end.segments.sent_count.wrapping_sub(start.segments.sent_count))
+                        .max(end.is_stalled.into()),
+                    has_loss: end.is_stalled
+                        || end.segments.lost_count.wrapping_sub(start.segments.lost_count).cast_signed() > 0,
+                    is_delayed: end.queue_delay >= MIN_QUEUE_DELAY,
+                }
             }));
         }
         let mut window = self.window.lock();
         window.samples.extend(samples.into_iter().filter(|sample| sample.segment_count > 0));
-        Some(if window.detect_excess_loss(Instant::now()) { RETRANSMISSION_TIMEOUT } else { Duration::ZERO })
+        Some(if window.detect_degradation(Instant::now()) { RETRANSMISSION_TIMEOUT } else { Duration::ZERO })
     }
 }
 
@@ -124,6 +153,13 @@ mod tests {
 
     /// Samples one segment to each of 1,000 clients a second, and returns the first second with an excess.
     fn find_excess_time_s(has_loss: impl Fn(u64, u64) -> bool) -> Option<u64> {
+        find_degradation_time_s(has_loss, |_, _| false)
+    }
+
+    fn find_degradation_time_s(
+        has_loss: impl Fn(u64, u64) -> bool,
+        is_delayed: impl Fn(u64, u64) -> bool,
+    ) -> Option<u64> {
         let (mut window, start) = (LossWindow::default(), Instant::now());
         (0..60).find(|&time_s| {
             let ended_at = start + Duration::from_secs(time_s);
@@ -132,14 +168,22 @@ mod tests {
                 descriptor: index as RawFd,
                 segment_count: 1,
                 has_loss: has_loss(time_s, index),
+                is_delayed: is_delayed(time_s, index),
             }));
-            window.detect_excess_loss(ended_at)
+            window.detect_degradation(ended_at)
         })
     }
 
     #[test]
     fn new_loss_of_one_percent_is_an_excess() {
         assert_eq!(find_excess_time_s(|time_s, index| time_s >= 30 && index % 100 == time_s), Some(30));
+    }
+
+    #[test]
+    fn a_new_delay_of_most_clients_is_an_excess_but_a_constant_one_or_that_of_a_minority_is_not() {
+        assert_eq!(find_degradation_time_s(|_, _| false, |time_s, _| time_s >= 30), Some(31));
+        assert_eq!(find_degradation_time_s(|_, _| false, |_, index| index % 5 > 0), None);
+        assert_eq!(find_degradation_time_s(|_, _| false, |time_s, index| time_s >= 30 && index < 300), None);
     }
 
     #[test]

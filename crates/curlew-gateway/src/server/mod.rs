@@ -43,6 +43,7 @@ use self::mailbox::{Mailbox, ShardMessage};
 use self::metrics::ShardMetrics;
 use self::routes::Router;
 use self::shard::Shard;
+pub use self::tcp_info::{TcpInfo, read_tcp_info};
 use self::tls::Handshaker;
 use self::token_workers::TokenWorkers;
 use self::write_threads::WriteThreads;

@@ -1,21 +1,29 @@
 //! Reads the kernel's counters of a TCP socket.
 
 use std::os::fd::BorrowedFd;
+use std::time::Duration;
+
+use curlew_paths::SegmentCounts;
 
 /// Fields of Linux's `tcp_info`. An old or emulated kernel leaves some of them 0.
 #[derive(Clone, Copy)]
-pub(super) struct TcpInfo {
+pub struct TcpInfo {
     /// For a listener, the length of the accept queue.
     pub unacknowledged_count: u32,
-    pub sent_segment_count: u32,
-    pub retransmission_count: u32,
-    /// The retransmissions that the receiver reported as duplicates.
-    pub duplicate_count: u32,
+    /// The totals of the connection.
+    pub segments: SegmentCounts,
+    /// The present timeout, with its backoff.
+    pub retransmission_timeout: Duration,
+    /// Whether a retransmission timeout has expired since the receiver last acknowledged data.
+    pub is_stalled: bool,
+    /// By how much the smoothed round trip exceeds the shortest one of the last minutes.
+    pub queue_delay: Duration,
 }
 
+/// Returns the counters of `socket`, if the system has them.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no dependency has a safe wrapper of TCP_INFO")]
-pub(super) fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
+pub fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
     use std::os::fd::AsRawFd;
 
     // The fields of `libc::tcp_info` depend on the C library, but the kernel's offsets are fixed.
@@ -32,14 +40,20 @@ pub(super) fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
         )
     };
     (status == 0).then_some(TcpInfo {
-        unacknowledged_count: words[6],  // `tcpi_unacked`
-        retransmission_count: words[25], // `tcpi_total_retrans`
-        sent_segment_count: words[39],   // `tcpi_data_segs_out`
-        duplicate_count: words[54],      // `tcpi_dsack_dups`
+        unacknowledged_count: words[6], // `tcpi_unacked`
+        segments: SegmentCounts {
+            sent_count: words[39],                         // `tcpi_data_segs_out`
+            lost_count: words[25].wrapping_sub(words[54]), // `tcpi_total_retrans` and `tcpi_dsack_dups`
+        },
+        retransmission_timeout: Duration::from_micros(words[2].into()), // `tcpi_rto`
+        is_stalled: words[0].to_ne_bytes()[2] > 0,                      // `tcpi_retransmits`
+        // `tcpi_rtt` and `tcpi_min_rtt`
+        queue_delay: Duration::from_micros(words[17].saturating_sub(words[37]).into()),
     })
 }
 
+/// Returns `None`, because only Linux has the counters.
 #[cfg(not(target_os = "linux"))]
-pub(super) fn read_tcp_info(_socket: BorrowedFd<'_>) -> Option<TcpInfo> {
+pub fn read_tcp_info(_socket: BorrowedFd<'_>) -> Option<TcpInfo> {
     None
 }

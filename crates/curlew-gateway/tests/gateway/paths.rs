@@ -46,6 +46,7 @@ fn a_stream_leaves_a_slow_path_within_1_s_for_the_other_follower() {
         Node { delay_ms: 20, ..Node::default() },
         Node { drops_large_packets: true, ..Node::default() },
         Node { load: NodeLoad { query_wait_us: 20_000, ..NodeLoad::default() }, ..Node::default() },
+        Node { load: NodeLoad { loss_delay_us: 20_000, ..NodeLoad::default() }, ..Node::default() },
     ];
     for fault in faults {
         let mut simulation = start_simulation(|_| {});
@@ -91,13 +92,20 @@ fn a_stream_moves_to_a_node_with_fewer_streams_only_in_its_turn_and_within_the_m
         (2, false, Node::default(), node),
         (2, true, Node { is_down: true, ..Node::default() }, node),
         (2, true, Node { delay_ms: 8, ..Node::default() }, node),
+        (
+            2,
+            true,
+            Node { load: NodeLoad { is_avoided: true, ..NodeLoad::default() }, ..Node::default() },
+            node,
+        ),
         (2, true, Node::default(), 3 - node),
     ];
     for (stream_count, is_balancing_turn, other_follower, expected_node) in cases {
         simulation.cluster.nodes[node].load = NodeLoad::default();
         simulation.cluster.nodes[3 - node] = other_follower;
         emit_events(&mut simulation, 1_000);
-        simulation.cluster.nodes[node].load = NodeLoad { stream_count, is_balancing_turn, query_wait_us: 0 };
+        simulation.cluster.nodes[node].load =
+            NodeLoad { stream_count, is_balancing_turn, ..NodeLoad::default() };
         emit_events(&mut simulation, 1_000);
         assert_eq!(get_streaming_node(&simulation), expected_node);
         let seq = simulation.cluster.commit(&["a"], &json!(null)).position.seq;

@@ -7,11 +7,13 @@
 use std::collections::HashMap;
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use curlew_gateway::read_tcp_info;
+use curlew_paths::LossMeter;
 use curlew_types::NodeName;
 use parking_lot::{Condvar, Mutex, RwLock};
 use rustix::event::epoll;
@@ -39,6 +41,19 @@ struct Reader {
     /// The connection, or why it has ended.
     connection: Result<PolledConnection, TransportError>,
     read_at: Instant,
+    opened_at: Instant,
+    loss_meter: LossMeter,
+}
+
+impl Reader {
+    /// Returns the connection's loss delay, if a sample is due and that delay is not zero.
+    fn sample_loss(&mut self) -> Option<Duration> {
+        let now = self.read_at - self.opened_at;
+        let connection = self.connection.as_ref().ok().filter(|_| self.loss_meter.is_sample_due(now))?;
+        let info = read_tcp_info(connection.as_fd())?;
+        let delay = self.loss_meter.record_counts(now, info.segments, info.retransmission_timeout);
+        (!delay.is_zero()).then_some(delay)
+    }
 }
 
 impl ConnectionPoller {
@@ -56,7 +71,9 @@ impl ConnectionPoller {
     pub fn serve_connection(&self, connection: Connection, idle_timeout: Duration) -> TransportError {
         let (remote_name, sender) = (connection.get_remote_name().clone(), connection.get_sender());
         let token = self.registration_count.fetch_add(1, Ordering::Relaxed);
-        let reader = Reader { connection: Err(TransportError::Closed), read_at: Instant::now() };
+        let (opened_at, loss_meter) = (Instant::now(), LossMeter::default());
+        let reader =
+            Reader { connection: Err(TransportError::Closed), read_at: opened_at, opened_at, loss_meter };
         let registration =
             Arc::new(Registration { remote_name, reader: Mutex::new(reader), has_ended: Condvar::new() });
         self.registrations.write().insert(token, Arc::clone(&registration));
@@ -86,12 +103,16 @@ impl ConnectionPoller {
     }
 
     /// Blocks until a connection is readable, and passes on the messages that one read of each readable
-    /// connection completes, with the name of their sender.
-    pub fn read_messages(&self, mut handle_message: impl FnMut(&NodeName, &[u8])) {
+    /// connection completes, with the name of their sender. Returns the new loss delays of those connections.
+    pub fn read_messages(
+        &self,
+        mut handle_message: impl FnMut(&NodeName, &[u8]),
+    ) -> Vec<(NodeName, Duration)> {
+        let mut loss_delays = Vec::new();
         let mut events = [MaybeUninit::uninit(); MAX_EVENT_COUNT];
         let events = match epoll::wait(&self.epoll, &mut events, None) {
             Ok((events, _)) => events,
-            Err(rustix::io::Errno::INTR) => return,
+            Err(rustix::io::Errno::INTR) => return loss_delays,
             Err(error) => panic!("cannot poll the connections: {error}"),
         };
         for token in events.iter().map(|event: &epoll::Event| event.data) {
@@ -109,7 +130,9 @@ impl ConnectionPoller {
                 self.end_connection(&mut reader, reason);
                 registration.has_ended.notify_one();
             }
+            loss_delays.extend(reader.sample_loss().map(|delay| (registration.remote_name.clone(), delay)));
         }
+        loss_delays
     }
 
     fn end_connection(&self, reader: &mut Reader, reason: TransportError) {

@@ -43,6 +43,8 @@ pub enum DriverInput {
     PeerDisconnected(NodeName),
     /// A peer has sent a message of another release.
     PeerIncompatible(NodeName),
+    /// A connection to a peer loses packets, which counts as this delay.
+    PeerLossDelay(NodeName, Duration),
     /// The executor's next batch.
     Propose {
         /// The permit under which it was executed.
@@ -344,6 +346,7 @@ impl Driver {
             is_settled: status.is_settled,
             is_removed: status.is_removed,
             not_ready_reason: status.not_ready_reason.clone(),
+            loss_delay: self.consensus.compute_loss_delay(),
         }))));
         self.reported = Some((status, now));
     }
@@ -373,6 +376,7 @@ impl StateMachine for Driver {
         match input {
             DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
             DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
+            DriverInput::PeerLossDelay(peer, delay) => consensus.record_loss_delay(&peer, delay),
             DriverInput::PeerIncompatible(peer) => consensus.handle_incompatible_peer(now, peer),
             DriverInput::Propose { generation, batch } => self.propose(now, generation, batch),
             DriverInput::OverlayLost => {

@@ -60,7 +60,8 @@ impl GatewayCensus {
             .reports
             .values()
             .map(|(load, _)| load)
-            .filter(|load| load.is_embedded == is_embedded && !load.health.is_withdrawn);
+            .filter(|load| load.is_embedded == is_embedded)
+            .filter(|load| !load.health.is_withdrawn && !load.health.is_on_probation);
         let counts: BTreeMap<u64, u64> = loads.map(|load| (load.gateway_id, load.connection_count)).collect();
         LoadSummary {
             gateway_count: counts.len() as u64,
@@ -173,6 +174,7 @@ mod tests {
                     excess_delay_us: Some(delay_ms * 1000),
                     is_slow: delay_ms > 10,
                     is_withdrawn,
+                    is_on_probation: is_withdrawn,
                 };
                 let load = GatewayLoad { gateway_id: index, is_embedded: false, connection_count: 1, health };
                 let summary = census.handle_report(Duration::from_millis(time_ms), LinkId(index), load);

@@ -128,6 +128,7 @@ pub struct ConsensusView {
     pub(crate) is_settled: bool,
     pub(crate) is_removed: bool,
     pub(crate) not_ready_reason: Option<String>,
+    pub(crate) loss_delay: Duration,
 }
 
 /// The state machine that serves the gateways' links. It starts before the disk is read.
@@ -194,6 +195,7 @@ impl Router {
             is_settled: false,
             is_removed: false,
             not_ready_reason: Some("reading the data directory".to_owned()),
+            loss_delay: Duration::ZERO,
         });
         let queries = QueryQueue::new(config.query_worker_count);
         Self {
@@ -392,6 +394,8 @@ impl Router {
                 stream_count: self.movable_streams.get_stream_count(),
                 query_wait_us: self.query_wait.as_micros() as u32,
                 is_balancing_turn: false,
+                loss_delay_us: self.consensus.loss_delay.as_micros() as u32,
+                is_avoided: self.movable_streams.is_avoided(now.monotonic),
             },
             node,
         })

@@ -11,12 +11,15 @@ use crate::LinkId;
 
 /// Every second status carries a turn, so that the target of one move reports its new count before the next move.
 const MIN_TURN_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS * 3 / 2);
+/// How long one probe marks this node as avoided. A shard with traffic probes ten times as often.
+const AVOIDANCE_DURATION: Duration = Duration::from_millis(STATUS_INTERVAL_MS * 10);
 
 #[derive(Default)]
 pub(super) struct MovableStreams {
     /// The link with the next turn is first.
     links: VecDeque<LinkId>,
     next_turn_at: Duration,
+    avoided_until: Duration,
 }
 
 impl MovableStreams {
@@ -31,6 +34,15 @@ impl MovableStreams {
 
     pub fn get_stream_count(&self) -> u32 {
         self.links.len() as u32
+    }
+
+    /// Notes that a shard avoids this node, because the node was slow while it had that shard's stream.
+    pub fn record_avoidance(&mut self, now: Duration) {
+        self.avoided_until = now + AVOIDANCE_DURATION;
+    }
+
+    pub fn is_avoided(&self, now: Duration) -> bool {
+        now < self.avoided_until
     }
 
     /// Returns the link whose turn it is, if a turn is due.

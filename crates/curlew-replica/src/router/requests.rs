@@ -182,7 +182,10 @@ impl Router {
                 }
                 return outbox.respond(link, LinkResponse::Loads(summary));
             }
-            LinkRequest::Probe { id, padding, has_clients } => {
+            LinkRequest::Probe { id, padding, has_clients, is_avoiding } => {
+                if is_avoiding {
+                    self.movable_streams.record_avoidance(now.monotonic);
+                }
                 self.has_served_clients |= has_clients;
                 let padding = create_probe_padding(!padding.is_empty());
                 self.streams.send_frontier(link, outbox);

@@ -60,6 +60,7 @@ pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
         is_settled: true,
         is_removed: false,
         not_ready_reason: None,
+        loss_delay: Duration::ZERO,
     })
 }
 

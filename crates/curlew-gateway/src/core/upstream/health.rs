@@ -22,6 +22,8 @@ const RECOVERY_REPORT_DURATION: Duration = Duration::from_millis(300);
 /// How long a gateway stays withdrawn after it was last slow, times the backoff factor. It has no load meanwhile.
 const WITHDRAWAL_DURATION: Duration = Duration::from_secs(15);
 const MAX_WITHDRAWAL_DURATION: Duration = Duration::from_secs(300);
+/// How many times the withdrawal's duration the probation after it lasts.
+const PROBATION_FACTOR: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct HealthMonitor {
@@ -34,6 +36,7 @@ pub(crate) struct HealthMonitor {
     has_slow_path: bool,
     degraded_until: Duration,
     withdrawn_until: Duration,
+    probation_ends_at: Duration,
     backoff: Backoff,
 }
 
@@ -86,6 +89,7 @@ impl HealthMonitor {
             excess_delay_us: self.measurement.map(|(_, excess)| excess.as_micros() as u64),
             is_slow: self.is_slow(),
             is_withdrawn: self.is_withdrawn(now),
+            is_on_probation: self.is_on_probation(now),
         }
     }
 
@@ -102,8 +106,10 @@ impl HealthMonitor {
                     );
                     self.backoff.record_change(now);
                 }
-                let duration = WITHDRAWAL_DURATION * self.backoff.get_factor(now);
-                self.withdrawn_until = now + duration.min(MAX_WITHDRAWAL_DURATION);
+                let duration =
+                    (WITHDRAWAL_DURATION * self.backoff.get_factor(now)).min(MAX_WITHDRAWAL_DURATION);
+                self.withdrawn_until = now + duration;
+                self.probation_ends_at = self.withdrawn_until + duration * PROBATION_FACTOR;
             }
         }
     }
@@ -120,6 +126,11 @@ impl HealthMonitor {
 
     pub fn is_withdrawn(&self, now: Duration) -> bool {
         now < self.withdrawn_until
+    }
+
+    /// See [`GatewayHealth::is_on_probation`].
+    pub fn is_on_probation(&self, now: Duration) -> bool {
+        now < self.probation_ends_at
     }
 
     /// Returns whether further clients should leave. A gateway that lacks bandwidth or CPU time keeps those that it

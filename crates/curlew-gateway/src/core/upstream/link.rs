@@ -6,7 +6,7 @@ use curlew_paths::Delay;
 use curlew_protocol::link::{LinkStatus, NodeLoad, RequestId, Role};
 
 use super::binding::Affiliation;
-use super::meter::PathMeter;
+use super::meter::{PathMeter, PathRole};
 use crate::LinkTarget;
 use crate::core::output::{LinkId, Output, OutputQueue};
 
@@ -70,10 +70,10 @@ impl Link {
         &mut self,
         now: Duration,
         round_id: RequestId,
-        has_clients: bool,
+        role: PathRole,
         outputs: &mut OutputQueue,
     ) {
-        if let Some(probe) = self.meter.start_probe(now, round_id, has_clients) {
+        if let Some(probe) = self.meter.start_probe(now, round_id, role) {
             outputs.push(Output::Send { link: self.id, requests: vec![probe] });
         }
     }

@@ -21,11 +21,20 @@ const PADDING_PERIOD: usize = MIN_PROBE_COUNT;
 /// The most that one probe adds to a mean.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 
+/// What a probe tells the node about the shard's use of it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum PathRole {
+    ServesClients,
+    /// The stream has lately left it because it was slow.
+    Avoided,
+    Other,
+}
+
 #[derive(Clone, Copy, Default)]
 pub(super) struct ProbeAnswer {
     pub round_trip: Duration,
     sent_at: Duration,
-    query_wait: Duration,
+    reported_delay: Duration,
     pub applied_seq: Seq,
 }
 
@@ -44,7 +53,7 @@ pub(super) struct PathMeter {
 
 impl PathMeter {
     /// Returns the probe of round `id`, unless it was sent already or the whole window is unanswered.
-    pub fn start_probe(&mut self, now: Duration, id: RequestId, has_clients: bool) -> Option<LinkRequest> {
+    pub fn start_probe(&mut self, now: Duration, id: RequestId, role: PathRole) -> Option<LinkRequest> {
         if self.probes.back().is_some_and(|probe| probe.id == id) {
             return None;
         }
@@ -54,14 +63,21 @@ impl PathMeter {
         self.probes.push_back(Probe { id, sent_at: now, answer: None });
         let padding = create_probe_padding(self.sent_count.is_multiple_of(PADDING_PERIOD));
         self.sent_count += 1;
-        Some(LinkRequest::Probe { id, padding, has_clients })
+        let (has_clients, is_avoiding) = (role == PathRole::ServesClients, role == PathRole::Avoided);
+        Some(LinkRequest::Probe { id, padding, has_clients, is_avoiding })
     }
 
-    /// Records the answer to probe `id`. `query_wait` is the one that the node last reported.
-    pub fn record_answer(&mut self, now: Duration, id: RequestId, applied_seq: Seq, query_wait: Duration) {
+    /// Records the answer to probe `id`. `reported_delay` is the node's query wait plus its loss delay.
+    pub fn record_answer(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        applied_seq: Seq,
+        reported_delay: Duration,
+    ) {
         if let Some(Probe { sent_at, answer, .. }) = self.probes.iter_mut().find(|probe| probe.id == id) {
             let round_trip = now.saturating_sub(*sent_at);
-            *answer = Some(ProbeAnswer { round_trip, sent_at: *sent_at, query_wait, applied_seq });
+            *answer = Some(ProbeAnswer { round_trip, sent_at: *sent_at, reported_delay, applied_seq });
         }
     }
 
@@ -89,10 +105,10 @@ impl PathMeter {
         self.estimate_delay(now, |answer| answer.round_trip)
     }
 
-    /// Returns the age of the oldest record that the node lacked when a probe was sent, plus the wait of its queries.
+    /// Returns the age of the oldest record that the node lacked when a probe was sent, plus its reported delay.
     pub fn estimate_node_delay(&self, now: Duration, timeline: &RecordTimeline) -> Option<Delay> {
         self.estimate_delay(now, |answer| {
-            timeline.compute_age(answer.sent_at, answer.applied_seq) + answer.query_wait
+            timeline.compute_age(answer.sent_at, answer.applied_seq) + answer.reported_delay
         })
     }
 

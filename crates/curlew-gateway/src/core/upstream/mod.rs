@@ -38,6 +38,7 @@ use self::freshness::StreamFreshness;
 use self::health::HealthMonitor;
 use self::leader::LeaderRoute;
 use self::link::Link;
+use self::meter::PathRole;
 use self::selector::PathSelector;
 use self::standby::StandbyLinks;
 use super::calls::Routes;
@@ -157,7 +158,12 @@ impl Upstream {
     /// Starts a measurement for [`Self::is_stream_current`], unless one is recent.
     pub fn probe_stream(&mut self, now: Duration) {
         if let Some(id) = self.freshness.start_probe(now, || self.selector.allocate_probe_id()) {
-            self.send(LinkRequest::Probe { id, padding: String::new(), has_clients: false });
+            self.send(LinkRequest::Probe {
+                id,
+                padding: String::new(),
+                has_clients: false,
+                is_avoiding: false,
+            });
         }
     }
 
@@ -516,7 +522,8 @@ impl Upstream {
     /// other nodes.
     fn send_probes(&mut self, now: Duration, includes_standbys: bool, outputs: &mut OutputQueue) {
         let Some((active, round_id)) = self.active.as_mut().zip(self.selector.get_round_id()) else { return };
-        active.send_probe(now, round_id, self.selector.has_traffic(now), outputs);
+        let role = if self.selector.has_traffic(now) { PathRole::ServesClients } else { PathRole::Other };
+        active.send_probe(now, round_id, role, outputs);
         let is_urgent = self.selector.is_stream_quiet() || active.is_unavailable();
         let standbys = self
             .standbys
@@ -525,7 +532,7 @@ impl Upstream {
         let standbys = standbys.filter(|link| is_urgent || (link.status.is_some() && !link.is_unavailable()));
         // A relay takes no request before the leader's first status.
         for link in standbys.chain(self.leader_route.relay.as_mut().filter(|relay| relay.is_leader())) {
-            link.send_probe(now, round_id, false, outputs);
+            link.send_probe(now, round_id, self.selector.get_standby_role(now, link), outputs);
         }
     }
 

@@ -1,11 +1,11 @@
 //! Chooses the node for a shard's event stream and queries, by comparing the shard's paths with each other.
 //!
 //! A *round* probes all links at once. A path's *delay* is the probes' round trip, plus the age of the node's last
-//! record, plus the wait of the node's queries. The stream leaves a path that is clearly slower than the best. Among
+//! record, plus the wait of the node's queries and its loss delay. The stream leaves a path that is clearly slower than the best. Among
 //! the paths within a margin of the best it prefers the embedding node, then the gateway's zone, then a follower,
 //! and then the node with the fewest streams. See `journal/path-selection.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use curlew_types::{NodeName, Seq};
 
 use super::changes::{Cause, Verdict};
 use super::link::Link;
-use super::meter::PathMeter;
+use super::meter::{PathMeter, PathRole};
 use super::stall::{StallAction, StallDetector, StreamProgress};
 use super::timeline::RecordTimeline;
 use crate::LinkTarget;
@@ -64,6 +64,8 @@ pub(super) struct PathSelector {
     backoff: Backoff,
     /// The nodes that the stream has recently left for a fault.
     penalties: BTreeMap<NodeName, Penalty>,
+    /// Those of them that it has left for [`Cause::Slow`].
+    avoided_names: BTreeSet<NodeName>,
 }
 
 impl PathSelector {
@@ -132,8 +134,9 @@ impl PathSelector {
             }
             &LinkResponse::Probed { id, applied_seq, .. } => {
                 self.insert_record(now, link, applied_seq);
-                let query_wait = Duration::from_micros(link.get_load().query_wait_us.into());
-                link.meter.record_answer(now, id, applied_seq, query_wait);
+                let load = link.get_load();
+                let delay_us = u64::from(load.query_wait_us) + u64::from(load.loss_delay_us);
+                link.meter.record_answer(now, id, applied_seq, Duration::from_micros(delay_us));
             }
             LinkResponse::Reply { .. } | LinkResponse::Authorized { .. } | LinkResponse::Watch(_) => {
                 self.record_traffic(now)
@@ -188,6 +191,7 @@ impl PathSelector {
     /// Notes that the stream has left the `previous` link for `cause`.
     pub fn record_move(&mut self, now: Duration, previous: Option<&Link>, cause: Cause) {
         self.penalties.retain(|_, penalty| !penalty.has_decayed(now));
+        self.avoided_names.retain(|name| self.penalties.contains_key(name));
         if let Some(Link { status: Some(status), delay, .. }) = previous
             && matches!(cause, Cause::Silent | Cause::Stalled | Cause::Slow)
         {
@@ -196,6 +200,7 @@ impl PathSelector {
                 _ => (self.stall_detector.get_gap(now), STALL_PENALTY_DURATION),
             };
             self.penalties.entry(status.node.name.clone()).or_default().record_delay(now, delay, duration);
+            self.avoided_names.extend((cause == Cause::Slow).then(|| status.node.name.clone()));
             self.backoff.record_change(now);
         }
         (self.last_message_at, self.pending_cause, self.has_balancing_turn) = (None, None, false);
@@ -222,6 +227,15 @@ impl PathSelector {
 
     fn find_penalty(&self, now: Duration, link: &Link) -> Option<&Penalty> {
         self.penalties.get(link.get_node_name()?).filter(|penalty| penalty.is_on_probation(now))
+    }
+
+    /// Returns what the probes of the standby `link` tell its node.
+    pub fn get_standby_role(&self, now: Duration, link: &Link) -> PathRole {
+        let name = link.get_node_name().filter(|name| self.avoided_names.contains(*name));
+        match name.and_then(|name| self.penalties.get(name)) {
+            Some(penalty) if !penalty.has_decayed(now) => PathRole::Avoided,
+            _ => PathRole::Other,
+        }
     }
 
     /// Returns the delay that the standby `link` is expected to have under load, if it serves and is measured.
@@ -255,7 +269,8 @@ impl PathSelector {
         let best_delay = links.iter().filter_map(|link| get_delay(link)).min().unwrap_or_default();
         links.sort_by_key(|link| {
             let excessive_delay = get_delay(link).filter(|&delay| !is_within_margin(delay, best_delay));
-            (excessive_delay, self.get_preference(link), self.find_penalty(now, link).is_some())
+            let has_failed = self.find_penalty(now, link).is_some() || link.get_load().is_avoided;
+            (excessive_delay, self.get_preference(link), has_failed)
         });
         links
     }
@@ -331,6 +346,7 @@ impl PathSelector {
             return Some(create_proposal(link, Cause::Preferred));
         }
         let link = (links.filter(|link| self.has_balancing_turn && self.get_preference(link) == preference))
+            .filter(|link| !link.get_load().is_avoided)
             .min_by_key(|link| link.get_load().stream_count)?;
         (link.get_load().stream_count < active.get_load().stream_count.saturating_sub(1))
             .then(|| create_proposal(link, Cause::Balance))

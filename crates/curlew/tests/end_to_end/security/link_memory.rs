@@ -261,7 +261,7 @@ fn the_identities_of_all_links_stay_within_the_memory_limit() {
 #[test]
 fn the_unread_responses_of_all_links_stay_within_the_memory_limit() {
     let cluster = start_small_node();
-    let probe = LinkRequest::Probe { has_clients: false, id: 1, padding: " ".into() };
+    let probe = LinkRequest::Probe { has_clients: false, is_avoiding: false, id: 1, padding: " ".into() };
     let bytes = RequestEncoder::new_restricted().encode_requests(vec![probe; 300]);
     let links = Vec::from_iter((0..12).map(|_| Link::open(&cluster)));
     // The answers of each link take 45 MB, which its own queue would hold.
@@ -277,7 +277,8 @@ fn the_unread_responses_of_all_links_stay_within_the_memory_limit() {
 #[test]
 fn large_messages_on_all_links_wait_for_the_budget_and_close_none() {
     let cluster = start_small_node();
-    let probe = LinkRequest::Probe { has_clients: false, id: 1, padding: " ".repeat(14 << 20) };
+    let probe =
+        LinkRequest::Probe { has_clients: false, is_avoiding: false, id: 1, padding: " ".repeat(14 << 20) };
     std::thread::scope(|scope| {
         for mut link in [(); MAX_LINK_COUNT].map(|()| Link::open(&cluster)) {
             let probe = probe.clone();

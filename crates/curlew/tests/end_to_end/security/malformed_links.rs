@@ -90,7 +90,7 @@ fn list_requests(auth: &Arc<Auth>, cursor: Cursor, number: u64) -> Vec<LinkReque
             health: Default::default(),
         }),
         LinkRequest::CheckRevocation { id: 1, auth: auth.clone() },
-        LinkRequest::Probe { has_clients: true, id: 1, padding: " ".into() },
+        LinkRequest::Probe { has_clients: true, is_avoiding: false, id: 1, padding: " ".into() },
         LinkRequest::RelayToLeader,
     ]
 }
