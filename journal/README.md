@@ -106,6 +106,7 @@ then, and [the manual](../docs/README.md) describes it as it is. The files in [b
 - [One flow control on links, and budgets for rooms and the gateway credential](link-flow-control.md)
 - [A call's cost in its gateway, and a gateway's own overload](gateway-call-cost.md)
 - [Light callers beside a flood, and what limits gateways on one machine](gateway-limits.md)
+- [Reconnections under saturation](reconnect-collapse.md)
 - [Splitting the gateway's core](gateway-parts.md)
 - [Fan-out: shard threads, shared room buffers and paced writes](fan-out.md)
 - [Fan-out below 1.5 cores, and the hot room beside ordinary traffic](hot-room.md)

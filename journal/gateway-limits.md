@@ -76,12 +76,12 @@ A sixth of ten times the peak, one run each at a load average of 37:
 
 They save at most 10% for twice the read latency, because the cost is in each call and not in each turn.
 
-## The collapse past capacity: open
+## The collapse past capacity
 
 The last command with `--duration-s 8`, under `taskset` on three cores, reproduces it cheaply: 10,945 moves of 33,000 clients, and 14,000 successful calls a second in the worst 5 s, against 22,000 later.
 
 By reading, both clients have a feedback. A client that left a connection for a late ping lengthens its timeouts, but the first answer on a connection that is 1 s old resets them, however late that answer is.
-A move that a late answer cancels lengthens nothing. Timeouts that follow the measured round trip of pings would remove both. That was not built.
+A move that a late answer cancels lengthens nothing. Timeouts that follow the measured round trip of pings would remove both. [A later entry](reconnect-collapse.md) built them.
 
 ## The coordinator's memory
 

@@ -91,6 +91,7 @@ impl ClientCore {
                 }
                 self.branch = branch.or(self.branch);
                 connection.clock = (time_ms, now);
+                connection.liveness.record_heartbeat(now);
                 if let Some(cursor) = cursor.filter(|_| connection.resume == Resume::Done) {
                     self.finish_record();
                     self.advance_stream(cursor);

@@ -52,6 +52,7 @@ const IDLE_TIME: Duration = Duration::from_secs(1);
 /// A wall clock that gains this much on the monotonic one shows that the machine slept.
 const MIN_SUSPENSION: Duration = Duration::from_secs(5);
 
+#[expect(clippy::large_enum_variant, reason = "a client has one phase, and is nearly always open")]
 enum Phase {
     /// Without a socket, until `connect_at` and until there is a token.
     Waiting {
@@ -299,9 +300,10 @@ impl ClientCore {
             self.handle_standby_disconnected(now);
         }
         self.check_connection_timers(now);
-        if let Phase::Open(_) = self.phase
+        if let Phase::Open(connection) = &mut self.phase
             && let Some(id) = self.watches.check_probe(now, &mut self.notifications)
         {
+            connection.liveness.record_ping(now);
             self.commands.push_back(Command::Send(ClientFrame::Ping { id: Some(id) }));
         }
         self.flush_requests(now);

@@ -11,6 +11,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms.
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(150);
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(300);
+/// A ping may take this many times the longest recent round trip.
+const ROUND_TRIP_FACTOR: u32 = 4;
+/// A timer that is less late than this shows no stall of the client.
+const MIN_OWN_DELAY: Duration = Duration::from_millis(50);
+/// A longer round trip counts as this long.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// How long a round trip lengthens the probe's delay. The pings that then resume measure it again.
+const DELAY_RETENTION: Duration = Duration::from_secs(5);
+/// How long it lengthens the probe's timeout. An idle client's next ping comes within that time.
+const TIMEOUT_RETENTION: Duration = Duration::from_secs(15);
 /// A longer pause in a large message counts towards the timeouts of requests.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(2);
 /// The shortest heartbeat interval that is honoured, so that a node cannot cause a busy loop.
@@ -38,6 +48,30 @@ enum Probe {
     ExpiresAt(Duration),
 }
 
+/// The longest recent round trip of a ping. The probe follows it, because a saturated node or client delays every
+/// answer, and a new connection would add to that load. See `journal/reconnect-collapse.md`.
+#[derive(Default)]
+struct PeakRoundTrip {
+    duration: Duration,
+    measured_at: Duration,
+}
+
+impl PeakRoundTrip {
+    /// Returns the peak, or zero if it is older than `retention`.
+    fn get_duration(&self, now: Duration, retention: Duration) -> Duration {
+        if now < self.measured_at + retention { self.duration } else { Duration::ZERO }
+    }
+
+    /// Returns whether `sample` exceeds the peak. An older peak is halved first, so that it outlasts one fast answer.
+    fn record_sample(&mut self, now: Duration, sample: Duration) -> bool {
+        let (sample, peak) = (sample.min(MAX_ROUND_TRIP), self.get_duration(now, TIMEOUT_RETENTION));
+        if sample >= peak || now >= self.measured_at + DELAY_RETENTION {
+            *self = Self { duration: sample.max(peak / 2), measured_at: now };
+        }
+        sample > peak
+    }
+}
+
 /// The timers of one open connection.
 pub(crate) struct Liveness {
     heartbeat_interval: Duration,
@@ -48,6 +82,9 @@ pub(crate) struct Liveness {
     idle_probe_delay: Option<Duration>,
     /// The time that a ping or a handshake may take while no request is ahead of it.
     round_trip_timeout: Duration,
+    peak_round_trip: PeakRoundTrip,
+    /// When the oldest unanswered ping was sent.
+    ping_sent_at: Option<Duration>,
     last_sent: Duration,
     last_received: Duration,
     probe: Probe,
@@ -71,7 +108,7 @@ impl Liveness {
         has_other_endpoint: bool,
         config: &CoreConfig,
     ) -> Self {
-        let round_trip_timeout = (handshake_time * 4).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT);
+        let round_trip_timeout = (handshake_time * ROUND_TRIP_FACTOR).clamp(MIN_PROBE_TIMEOUT, PROBE_TIMEOUT);
         let is_scaled = has_other_endpoint || config.heartbeat_interval.is_some();
         let [min_interval, max_interval] = [MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS].map(Duration::from_millis);
         Self {
@@ -82,6 +119,8 @@ impl Liveness {
                 .heartbeat_interval
                 .map(|interval| interval.clamp(min_interval, max_interval)),
             round_trip_timeout,
+            peak_round_trip: PeakRoundTrip::default(),
+            ping_sent_at: None,
             last_sent: now,
             last_received: now,
             probe: Probe::Idle,
@@ -97,7 +136,7 @@ impl Liveness {
     pub(crate) fn record_request(&mut self, now: Duration) {
         self.last_sent = now;
         if let Probe::Idle = self.probe {
-            self.probe = Probe::DueAt((now + self.get_probe_delay()).min(self.get_idle_probe_time()));
+            self.probe = Probe::DueAt((now + self.get_probe_delay(now)).min(self.get_idle_probe_time()));
         }
     }
 
@@ -108,7 +147,7 @@ impl Liveness {
         (self.last_received, self.is_transferring) = (now, true);
         if !matches!(self.probe, Probe::Idle) || self.get_idle_probe_delay().is_some() {
             // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
-            self.probe = Probe::DueAt(now + self.get_probe_delay() + PROBE_DELAY);
+            self.probe = Probe::DueAt(now + self.get_probe_delay(now) + PROBE_DELAY);
         }
         elapsed.min(MAX_TRANSFER_PAUSE)
     }
@@ -116,7 +155,17 @@ impl Liveness {
     pub(crate) fn record_received(&mut self, now: Duration, is_answer_owed: bool, has_watches: bool) {
         (self.is_transferring, self.has_watches) = (false, has_watches);
         self.last_received = now;
-        self.probe = if is_answer_owed { Probe::DueAt(now + self.get_probe_delay()) } else { Probe::Idle };
+        self.probe = if is_answer_owed { Probe::DueAt(now + self.get_probe_delay(now)) } else { Probe::Idle };
+    }
+
+    pub(crate) fn record_ping(&mut self, now: Duration) {
+        self.ping_sent_at.get_or_insert(now);
+    }
+
+    pub(crate) fn record_heartbeat(&mut self, now: Duration) {
+        if let Some(sent_at) = self.ping_sent_at.take() {
+            self.peak_round_trip.record_sample(now, now.saturating_sub(sent_at));
+        }
     }
 
     pub(crate) fn next_timeout(&self) -> Duration {
@@ -128,21 +177,22 @@ impl Liveness {
     }
 
     pub(crate) fn check_timers(&mut self, now: Duration) -> Verdict {
+        self.discount_own_delay(now);
         match self.probe {
             _ if now >= self.silent_at() => return Verdict::Silent,
             Probe::ExpiresAt(time) if now >= time => return Verdict::Unresponsive,
             Probe::OverdueAt(time) if now >= time => {
-                self.probe = Probe::ExpiresAt(now + self.round_trip_timeout);
+                self.probe = Probe::ExpiresAt(now + self.get_round_trip_timeout(now));
                 return Verdict::Suspect;
             }
             Probe::DueAt(time) if now >= time => {
-                self.probe = Probe::OverdueAt(now + self.get_probe_timeout())
+                self.probe = Probe::OverdueAt(now + self.get_probe_timeout(now))
             }
             Probe::Idle if now >= self.get_idle_probe_time() => {
                 let timeout = if self.failed_probe_count > 0 {
-                    self.get_probe_timeout()
+                    self.get_probe_timeout(now)
                 } else {
-                    self.round_trip_timeout
+                    self.get_round_trip_timeout(now)
                 };
                 self.probe = Probe::OverdueAt(now + timeout);
             }
@@ -150,18 +200,41 @@ impl Liveness {
             _ => return Verdict::Healthy,
         }
         self.last_sent = now;
+        self.record_ping(now);
         Verdict::SendPing
     }
 
-    fn get_probe_delay(&self) -> Duration {
-        self.scaled_probe_delay.filter(|_| self.failed_probe_count == 0).unwrap_or(PROBE_DELAY)
+    /// Counts the lateness of the probe's own timer as a round trip, and postpones a verdict. A client that was
+    /// stalled may not have read an answer that has arrived.
+    fn discount_own_delay(&mut self, now: Duration) {
+        let (Probe::DueAt(time) | Probe::OverdueAt(time) | Probe::ExpiresAt(time)) = self.probe else {
+            return;
+        };
+        let own_delay = now.saturating_sub(time).min(MAX_ROUND_TRIP);
+        if own_delay >= MIN_OWN_DELAY
+            && self.peak_round_trip.record_sample(now, own_delay)
+            && let Probe::OverdueAt(time) | Probe::ExpiresAt(time) = &mut self.probe
+        {
+            *time = now + MIN_OWN_DELAY;
+        }
     }
 
-    fn get_probe_timeout(&self) -> Duration {
+    fn get_probe_delay(&self, now: Duration) -> Duration {
+        let delay = self.scaled_probe_delay.filter(|_| self.failed_probe_count == 0).unwrap_or(PROBE_DELAY);
+        (self.peak_round_trip.get_duration(now, DELAY_RETENTION) * 2).clamp(delay, PROBE_DELAY)
+    }
+
+    fn get_round_trip_timeout(&self, now: Duration) -> Duration {
+        self.round_trip_timeout
+            .max(self.peak_round_trip.get_duration(now, TIMEOUT_RETENTION) * ROUND_TRIP_FACTOR)
+    }
+
+    fn get_probe_timeout(&self, now: Duration) -> Duration {
+        let timeout = self.get_round_trip_timeout(now);
         if self.scaled_probe_delay.is_some() && self.failed_probe_count == 0 {
-            self.round_trip_timeout
+            timeout
         } else {
-            PROBE_TIMEOUT * (1 << self.failed_probe_count.min(5))
+            timeout.max(PROBE_TIMEOUT * (1 << self.failed_probe_count.min(5)))
         }
     }
 

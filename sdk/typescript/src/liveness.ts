@@ -9,6 +9,16 @@ const PROBE_TIMEOUT_MS = 1_000;
 /** On a fast link the two shrink as far as this, so that a client leaves a frozen node within 500 ms. */
 const MIN_PROBE_DELAY_MS = 150;
 const MIN_PROBE_TIMEOUT_MS = 300;
+/** A ping may take this many times the longest recent round trip. */
+const ROUND_TRIP_FACTOR = 4;
+/** A timer that is less late than this shows no stall of the client. */
+const MIN_OWN_DELAY_MS = 50;
+/** A longer round trip counts as this long. */
+const MAX_ROUND_TRIP_MS = 2_000;
+/** How long a round trip lengthens the probe's delay. The pings that then resume measure it again. */
+const DELAY_RETENTION_MS = 5_000;
+/** How long it lengthens the probe's timeout. An idle client's next ping comes within that time. */
+const TIMEOUT_RETENTION_MS = 15_000;
 /** A longer pause in a large message counts towards the timeouts of requests. */
 const MAX_TRANSFER_PAUSE_MS = 2_000;
 /** The silence after which a visible page that listens to a room pings its node. */
@@ -40,7 +50,33 @@ export interface LivenessOptions {
   hasOtherUrl: boolean;
 }
 
+/**
+ * The longest recent round trip of a ping. The probe follows it, because a saturated node or client delays every
+ * answer, and a new connection would add to that load. See `journal/reconnect-collapse.md`.
+ */
+class PeakRoundTrip {
+  private durationMs = 0;
+  private measuredAtMs = -Infinity;
+
+  /** Returns the peak, or 0 if it is older than `retentionMs`. */
+  getDurationMs(retentionMs: number): number {
+    return getMonotonicMs() < this.measuredAtMs + retentionMs ? this.durationMs : 0;
+  }
+
+  /** Returns whether the sample exceeds the peak. An older peak is halved first, so that it outlasts one fast answer. */
+  recordSample(roundTripMs: number): boolean {
+    const [nowMs, peakMs] = [getMonotonicMs(), this.getDurationMs(TIMEOUT_RETENTION_MS)];
+    const sampleMs = Math.min(roundTripMs, MAX_ROUND_TRIP_MS);
+    if (sampleMs >= peakMs || nowMs >= this.measuredAtMs + DELAY_RETENTION_MS)
+      [this.durationMs, this.measuredAtMs] = [Math.max(sampleMs, peakMs / 2), nowMs];
+    return sampleMs > peakMs;
+  }
+}
+
 export class Liveness {
+  private readonly peakRoundTrip = new PeakRoundTrip();
+  /** When the oldest unanswered ping was sent. */
+  private pingSentMs: number | undefined;
   private lastSentMs = getMonotonicMs();
   private lastReceivedMs = this.lastSentMs;
   private lastReceivedWallMs = Date.now();
@@ -61,7 +97,7 @@ export class Liveness {
   ) {
     this.heartbeatMs = options.heartbeatMs;
     this.roundTripTimeoutMs = Math.min(
-      Math.max(4 * options.handshakeMs, MIN_PROBE_TIMEOUT_MS),
+      Math.max(ROUND_TRIP_FACTOR * options.handshakeMs, MIN_PROBE_TIMEOUT_MS),
       PROBE_TIMEOUT_MS,
     );
     host.document?.addEventListener?.("visibilitychange", this.armTimer);
@@ -72,6 +108,15 @@ export class Liveness {
     this.lastSentMs = getMonotonicMs();
     if (this.probeAtMs === Infinity) this.probeAtMs = this.lastSentMs + this.getProbeTimes().delayMs;
     this.armTimer();
+  }
+
+  recordPing(): void {
+    this.pingSentMs ??= getMonotonicMs();
+  }
+
+  recordHeartbeat(): void {
+    if (this.pingSentMs !== undefined) this.peakRoundTrip.recordSample(getMonotonicMs() - this.pingSentMs);
+    this.pingSentMs = undefined;
   }
 
   /** Records a `parts` or `progress` frame, and returns the time that the large message took since the last. */
@@ -124,10 +169,28 @@ export class Liveness {
   private getProbeTimes(): { delayMs: number; timeoutMs: number } {
     const { handshakeMs, hasOtherUrl } = this.options;
     const failedProbeCount = this.listener.getFailedProbeCount();
-    if (failedProbeCount > 0 || !(hasOtherUrl || this.hasShortHeartbeat))
-      return { delayMs: PROBE_DELAY_MS, timeoutMs: PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5) };
-    const delayMs = Math.min(Math.max(2 * handshakeMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS);
-    return { delayMs, timeoutMs: this.roundTripTimeoutMs };
+    const timeoutMs = this.getRoundTripTimeoutMs();
+    if (failedProbeCount > 0 || !(hasOtherUrl || this.hasShortHeartbeat)) {
+      const backoffMs = PROBE_TIMEOUT_MS * 2 ** Math.min(failedProbeCount, 5);
+      return { delayMs: PROBE_DELAY_MS, timeoutMs: Math.max(timeoutMs, backoffMs) };
+    }
+    const roundTripMs = Math.max(handshakeMs, this.peakRoundTrip.getDurationMs(DELAY_RETENTION_MS));
+    return { delayMs: Math.min(Math.max(2 * roundTripMs, MIN_PROBE_DELAY_MS), PROBE_DELAY_MS), timeoutMs };
+  }
+
+  private getRoundTripTimeoutMs(): number {
+    const peakMs = this.peakRoundTrip.getDurationMs(TIMEOUT_RETENTION_MS);
+    return Math.max(this.roundTripTimeoutMs, ROUND_TRIP_FACTOR * peakMs);
+  }
+
+  /**
+   * Counts the lateness of the probe's own timer as a round trip, and postpones a verdict. A client that was stalled
+   * may not have read an answer that has arrived.
+   */
+  private discountOwnDelay(nowMs: number): void {
+    const ownDelayMs = nowMs - this.probeAtMs;
+    const isNewPeak = ownDelayMs >= MIN_OWN_DELAY_MS && this.peakRoundTrip.recordSample(ownDelayMs);
+    if (isNewPeak && this.probeStage !== "unsent") this.probeAtMs = nowMs + MIN_OWN_DELAY_MS;
   }
 
   private getProbeTimeMs(): number {
@@ -137,6 +200,7 @@ export class Liveness {
 
   private sendPing(): void {
     this.lastSentMs = getMonotonicMs();
+    this.recordPing();
     this.listener.sendPing();
   }
 
@@ -152,6 +216,7 @@ export class Liveness {
   private checkTimers(): void {
     const [nowMs, isAnswerOwed] = [getMonotonicMs(), this.listener.isAnswerOwed()];
     if (!isAnswerOwed && this.probeStage === "unsent") this.probeAtMs = Infinity;
+    this.discountOwnDelay(nowMs);
     const dueStage = nowMs >= this.getProbeTimeMs() ? this.probeStage : undefined;
     if (nowMs >= this.lastReceivedMs + 2 * this.heartbeatMs) {
       this.listener.onDead(SILENCE_REASON, false);
@@ -161,7 +226,7 @@ export class Liveness {
       if (dueStage !== undefined) {
         const mayQueue = dueStage === "unsent" && (isAnswerOwed || this.listener.getFailedProbeCount() > 0);
         this.probeStage = dueStage === "unsent" ? "sent" : "overdue";
-        this.probeAtMs = nowMs + (mayQueue ? this.getProbeTimes().timeoutMs : this.roundTripTimeoutMs);
+        this.probeAtMs = nowMs + (mayQueue ? this.getProbeTimes().timeoutMs : this.getRoundTripTimeoutMs());
       }
       if (dueStage === "unsent" || nowMs >= this.lastSentMs + this.heartbeatMs) this.sendPing();
       this.armTimer();

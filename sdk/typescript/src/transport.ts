@@ -152,6 +152,7 @@ export class Transport {
   /** Sends a frame that the node must answer. */
   sendRequest(frame: ClientFrame): void {
     this.sendFrame(frame);
+    if ("ping" in frame) this.connection?.liveness.recordPing();
     this.connection?.liveness.recordRequest();
   }
 
@@ -328,8 +329,12 @@ export class Transport {
       if (frame.progress?.needsToken) this.token.scheduleRefresh(0);
       this.listener.onTransfer(connection.liveness.recordTransfer());
     } else {
-      if (frame.heartbeat) connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();
-      else connection.activeAtMs = getMonotonicMs();
+      if (frame.heartbeat) {
+        connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();
+        connection.liveness.recordHeartbeat();
+      } else {
+        connection.activeAtMs = getMonotonicMs();
+      }
       if (frame.authenticated) this.scheduleTokenRefresh(frame.authenticated.tokenExpiresMs);
       if (this.failedProbeCount > 0 && this.isLinkClear(connection, frame)) this.failedProbeCount = 0;
       // Before the listener, whose callbacks may call `checkForSuspension`.

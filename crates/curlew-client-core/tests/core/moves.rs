@@ -137,6 +137,46 @@ fn short_heartbeat_leaves_a_frozen_node_within_a_second_unless_it_answers_first(
     }
 }
 
+/// Sends a query, and answers it and any ping after `delay_ms`. Returns whether the client opened a socket.
+fn run_delayed_query(harness: &mut Harness, delay_ms: u64) -> bool {
+    let id = harness.start_query();
+    harness.advance_time(delay_ms);
+    let mut commands = harness.take_commands();
+    harness.deliver_frame(create_reply(id, None, Some(1)));
+    if commands.iter().any(|command| matches!(command, Command::Send(ClientFrame::Ping { .. }))) {
+        harness.advance_time(150);
+        harness.deliver_frame(create_heartbeat(None));
+    }
+    commands.extend(harness.take_commands());
+    commands.iter().any(|command| !matches!(command, Command::Send(_)))
+}
+
+#[test]
+fn growing_delay_opens_no_socket_and_the_short_timeout_returns_after_it() {
+    let mut harness = Harness::connect();
+    for delay_ms in [200, 400, 800].into_iter().chain([1_600; 60]).chain([10; 2_000]) {
+        assert!(!run_delayed_query(&mut harness, delay_ms), "{delay_ms} ms at {:?}", harness.now);
+    }
+    assert!(run_delayed_query(&mut harness, 450));
+}
+
+#[test]
+fn stalled_client_reads_its_input_before_it_suspects_the_node() {
+    for is_frozen in [true, false] {
+        let mut harness = Harness::connect_with(create_page_config());
+        harness.advance_time(500);
+        assert_eq!(harness.take_frames(), [ClientFrame::Ping { id: None }]);
+        harness.now += Duration::from_secs(1);
+        harness.run_next_timeout();
+        assert_eq!(harness.take_commands(), []);
+        if !is_frozen {
+            harness.deliver_frame(create_heartbeat(None));
+        }
+        harness.advance_time(50);
+        assert_eq!(matches!(harness.take_commands()[..], [Command::ConnectStandby { .. }]), is_frozen);
+    }
+}
+
 /// Each packet is lost with a chance of 1%, and sent again after 300 ms, 600 ms more, and so on.
 fn draw_lossy_round_trip_ms(rng: &mut ChaCha8Rng) -> u64 {
     let mut draw_delay_ms = || 50 + 300 * ((1 << (0..).take_while(|_| rng.random_bool(0.01)).count()) - 1);

@@ -76,12 +76,52 @@ test("a listening page has a short heartbeat only while it is visible, and stays
   socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
   expect(harness.sockets.map(({ isClosed }) => isClosed)).toEqual([false, true]);
 
-  await vi.advanceTimersByTimeAsync(800);
+  // The heartbeat's 500 ms, and four times the last round trip.
+  await vi.advanceTimersByTimeAsync(500 + 4 * 300 - 1);
+  expect(harness.sockets).toHaveLength(2);
+  await vi.advanceTimersByTimeAsync(1);
   const welcome = { name: "n2", epoch: "e1", timeMs: CLUSTER_TIME_MS, heartbeatMs: HEARTBEAT_MS };
   harness.sockets[2]?.deliverFrame({ welcome });
   expect(socket.isClosed).toBe(true);
   expect(harness.sockets[2]?.takeFrames("resume")).toMatchObject([{ cursor: "cursor-1" }]);
 });
+
+test("a growing delay opens no socket, and the short timeout returns after it", async () => {
+  const harness = new Harness();
+  const socket = await harness.acceptConnection();
+  const runDelayedQuery = async (delayMs: number) => {
+    harness.client.query("get");
+    await vi.advanceTimersByTimeAsync(delayMs);
+    for (const { id } of socket.takeFrames("query"))
+      socket.deliverFrame({ reply: { id, result: null, seq: 1, cursor: "cursor-1" } });
+    if (socket.takeFrames("ping").length === 0) return;
+    await vi.advanceTimersByTimeAsync(150);
+    socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
+  };
+  for (const delayMs of [200, 400, 800, ...Array(60).fill(1_600), ...Array(200).fill(100)])
+    await runDelayedQuery(delayMs);
+  expect(harness.sockets).toHaveLength(1);
+  await runDelayedQuery(450);
+  expect(harness.sockets).toHaveLength(2);
+});
+
+test.each([true, false])(
+  "a stalled client reads its input before it suspects the node (frozen: %s)",
+  async (isFrozen) => {
+    const harness = new Harness({ heartbeatMs: 500 });
+    const socket = await harness.acceptConnection();
+    await vi.advanceTimersByTimeAsync(500);
+    expect(socket.takeFrames("ping")).toHaveLength(1);
+    const readClockMs = performance.now.bind(performance);
+    const clock = vi.spyOn(performance, "now").mockImplementation(() => readClockMs() + 1_000);
+    await vi.advanceTimersByTimeAsync(300);
+    expect(harness.sockets).toHaveLength(1);
+    if (!isFrozen) socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS } });
+    await vi.advanceTimersByTimeAsync(50);
+    clock.mockRestore();
+    expect(harness.sockets).toHaveLength(isFrozen ? 2 : 1);
+  },
+);
 
 test("the token that replaces an expired one is fetched after the backoff", async () => {
   const harness = new Harness({ token: () => String(Date.now()) });
