@@ -188,6 +188,7 @@ then, and [the manual](../docs/README.md) describes it as it is. The files in [b
 - [A review of the tests that changed after 46df65c](review-of-the-sealed-recovery-tests.md)
 - [Where the documents promised too little, or disagreed](documented-promises.md)
 - [A new user's trial](new-user-trial.md)
+- [A trial of the manual, and its rewrite](manual-trial.md)
 
 ## Benchmarks
 
