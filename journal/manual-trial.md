@@ -28,7 +28,7 @@ No command failed, and no page was wrong about a command's flags.
 |---|---|
 | No page showed how to start a cluster. The reader assembled it from one node's flags in the command reference. | "Starting a cluster" opens the operations page. |
 | The procedures for a recovery and a restore did not say that actions stay paused. Only the commands' output did. | Both have the step `curlew resume`. |
-| The recovery procedure began after 2,000 words on the fault model, election timers and quarantine. | The page opens with a table of problems, and then that procedure. The mechanism is in `docs/internals/consensus.md`. |
+| The recovery procedure began halfway down its page, after the fault model, election timers and quarantine. | The page opens with a table of problems, and then that procedure. The mechanism is in `docs/internals/consensus.md`. |
 | The archive held the write that the recovery gave up, and no page said to look there. | The procedure's last step does. |
 | The live query examples used a `client` that they never created. | They create it. |
 | Closing the client gave a last snapshot with the status `failed`, which looked like an error. | The table says to unsubscribe first. |
@@ -53,4 +53,4 @@ These are typical. Most had a pronoun whose noun was two clauses back, or an eve
 The aim was a manual that is both shorter and clearer, and the two conflicted. A compressed sentence needs more words to
 become clear, and nearly every sentence held a limit or a rule that had to stay. So the manual as a whole did not shrink.
 What changed is where the words are: timers, stored formats, measurements and algorithms moved from the users' pages to
-the internals. The changelog's list of fixes in 0.3.0 was condensed, because `bugs/` has each of them.
+the internals. The changelog's list of fixes in 0.3.0 was condensed. `bugs/` and the commits have the details.
