@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code as it was
 then, and [the manual](../docs/README.md) describes it as it is. The files in [bugs/](bugs) each cover one bug, and are not listed here.
 
+Every developer, tester, reviewer and reader that an entry mentions is a language model. No person reviewed or audited this code.
+
 ## Consensus and recovery
 
 - [How much of the `raft` crate to use](raft-wrapper.md)

@@ -1,14 +1,14 @@
-# Where the documents promised less than the brief, or disagreed
+# Where the documents promised less than the requirements, or disagreed
 
-An independent model reader listed 30 such places at a382b02. Each was compared with the code. The system changed where a promise of the brief was broken and a fix existed, and the text where two pages disagreed.
+An independent model reader listed 30 such places at a382b02. Each was compared with the code. The system changed where a requirement was broken and a fix existed, and the text where two pages disagreed.
 
-## Less than the brief
+## Less than the requirements
 
 | | Case | Verdict |
 |--:|---|---|
 | 1 | Durability | System fixed for copied files and unaided recovery. A block-device rollback with every other copy unreachable [has no fix](bugs/rollback-evidence.md), and is a known issue. `recover` is the operator's consent. |
 | 2 | Gap notice | [System fixed](bugs/rollback-of-all-disks.md), except for cursors that released WebSocket clients compose. |
-| 3 | Catch-up | No conflict: the brief allows a gap notice at a reconnect, and the history must be bounded. |
+| 3 | Catch-up | No conflict: the requirements allow a gap notice at a reconnect, and the history must be bounded. |
 | 4 | Tasks run | Kept. Running each missed occurrence would turn an outage into a burst. Running a task that passes the data limit, or that crashed a node, would stop every node. Both stay visible in `curlew task list`. |
 | 5 | Tasks commit once | The restored history has each occurrence once. guarantees.md now says that a restore runs later ones again. |
 | 6 | Minority | No conflict: such a node commits nothing from the start, and emits only committed events. Noticing a partition takes a timeout. |

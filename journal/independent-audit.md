@@ -6,7 +6,7 @@ were enough: the clients worked on their first run.
 
 **Result.** In 11 runs on b235992 and f8de0a5, with 421 faults, 425,706 commits, 375,125 reads and 2,325,429
 delivered events, all 25 promises that the harness checks held, and no deadline was missed. Four earlier runs exposed a
-defect in how gateways chose addresses (A4). Checks by hand found one bug in the HTTP server (A5) and three small
+defect in how gateways chose addresses (A4). Ad hoc checks found one bug in the HTTP server (A5) and three small
 differences from the documents. Power loss and scale were not audited. [The repeat](#the-repeat) on 9c8ada0 held too, and
 found one weakness of overload control (A6). [The extended audit](#the-extended-audit) covers the later features. It found
 no wrong answer, and one more weakness of overload control (A7), which is fixed. In [its repeat](#the-repeat-of-the-extended-audit)
@@ -106,7 +106,7 @@ The verdicts are for the runs on b235992 and later. The sources are the README a
 | 24 | Valid calls get only the documented transient errors | Held |
 | 25 | No process exits by itself, and SIGTERM exits cleanly | Held |
 
-These need no faults, or one particular fault. They were tried by hand: 111 checks in a throwaway script, on the first
+These need no faults, or one particular fault. The model tried them ad hoc: 111 checks in a throwaway script, on the first
 two binaries, and the README's commands on the first.
 
 | No. | Promise | Verdict |
@@ -168,7 +168,7 @@ and the checker took its documented `data.retryAfterMs` for a journal position. 
 verdict is that of the corrected checker on the same recorded history; the seed was not run again. Nobody else has
 reviewed this correction.
 
-The newer promises and the earlier findings were tried by hand, in 33 checks on three nodes and three standalone gateways.
+The newer promises and the earlier findings were tried ad hoc, in 33 checks on three nodes and three standalone gateways.
 
 | No. | Promise | Verdict |
 |--:|---|---|

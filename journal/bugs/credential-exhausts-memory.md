@@ -18,7 +18,7 @@ No limit closes a link now. Each is for the node as a whole, and for every kind 
 | History reads that wait for the stream | 16 MiB | `AnswerDiscarded`, after which the gateway asks again. |
 | The router's mailbox | 4 MiB of encoded requests for each link | The link's reader waits until the router has handled them. |
 
-A first version did not widen watches. In the tester's case of 28,000 memberships whose rule reads 60 rows, most then had none, and their checks delayed events by 7 s. With widening, the longest delay is 250 ms.
+A first version did not widen watches. In the model tester's case of 28,000 memberships whose rule reads 60 rows, most then had none, and their checks delayed events by 7 s. With widening, the longest delay is 250 ms.
 
 A limit on subscriptions [let one user get others refused](subscription-limit-refuses-others.md), so it was undone. They are unbounded again.
 

@@ -1,6 +1,6 @@
 # A withdrawn listener still missed its last events without a notice (the rest of K12, UG4)
 
-**Found by** independent model testers of the gateway, and by the developer of [the first fix](listener-misses-permitted-events.md). The listener got `left`, and nothing said that permitted events were missing.
+**Found by** independent model testers of the gateway, and by the model developer of [the first fix](listener-misses-permitted-events.md). The listener got `left`, and nothing said that permitted events were missing.
 
 | Case | Cause | Fix |
 |---|---|---|

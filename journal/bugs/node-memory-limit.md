@@ -30,7 +30,7 @@ the rule. A cluster that holds more than the new limit opens and serves, since o
 
 ## Fixed: two queues of memory that nothing counted
 
-Both were leads of developers, found by reading.
+Both were leads of model developers, found by reading.
 
 - Reads that wait for a read barrier had a limit of 65,536, but none on their size and no share for a caller. They now have 64 MiB, shared as in the other queues. The cost is two lookups in a hash map for each.
   `large_queries_that_wait_for_a_barrier_fill_only_their_callers_share` shows it.

@@ -33,7 +33,7 @@ A rollback of a block device restores every byte and every identity. Take two ru
 1. A, B and C commit a write while D and E are down. A and B fail, C is rolled back, and C, D and E start.
 2. The write is never sent. A and B fail, and C, D and E start.
 
-C, D and E have the same disks and get the same messages in both. In run 2 they must serve, because the brief demands work with two of
+C, D and E have the same disks and get the same messages in both. In run 2 they must serve, because the requirements demand work with two of
 five nodes down. So they serve in run 1, without the write. Committing on four of five would survive it, and would stop with two nodes down.
 Only state outside the disk, such as a hardware counter, separates the runs.
 

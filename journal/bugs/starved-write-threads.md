@@ -1,6 +1,6 @@
 # A socket that was lent to a starved thread was not read (K21, K19)
 
-**Found by** a second reader of the code ([second-reading.md](../second-reading.md)). It never showed in a run.
+**Found by** a second model reader of the code ([second-reading.md](../second-reading.md)). It never showed in a run.
 
 **Cause.** A busy shard lends hot rooms' sockets to other threads, and neither reads nor writes them until they return. Those threads ran in
 `SCHED_IDLE`, which gets about 0.3% of a core that an ordinary thread also uses. On a full machine, the calls and pings of up to 512 connections of

@@ -29,4 +29,4 @@ The formatter reads each value twice and no longer parses its JSON. No format ch
 
 `readers::log_and_listings_show_every_accepted_value` (300 seeds), `readers::description_shows_deeply_nested_types` and
 `json::tests::negative_zero_keeps_its_sign_without_a_fraction`. All three failed before the fix.
-The oracle of the JSON fuzz target expected `-0` to be the integer 0, which is the bug. It now treats it like `-0.0`. I missed that at first, and another developer saw it fail.
+The oracle of the JSON fuzz target expected `-0` to be the integer 0, which is the bug. It now treats it like `-0.0`. I missed that at first, and another model developer saw it fail.

@@ -70,7 +70,7 @@ fn an_earlier_bundle_can_delete_a_stored_row_for_which_publish_throws() {
     for (publish, name) in [("() => null", "insert"), ("() => { throw new Error('no zone'); }", "remove")] {
         std::fs::write(directory.path().join("app.ts"), source.replace("PUBLISH", publish)).unwrap();
         let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
-        // The `mapRows` of a382b02 passes on every exception.
+        // The `mapRows` of release 0.2.0 passes on every exception.
         let code = bundle.code.replace("if (isPrevious) return null;", "");
         assert_ne!(code, bundle.code);
         let manifest = fixture.interpreter.describe_bundle(&code, &bundle.source_map).unwrap();

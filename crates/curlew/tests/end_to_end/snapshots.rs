@@ -146,7 +146,7 @@ fn a_cursor_without_a_branch_resumes_and_cannot_expose_a_rollback() {
     create_jobs(&admin, 20);
 
     for (cursor, next_job_id) in [(kept_cursor, 2), (lost_cursor, 3)] {
-        // A WebSocket client of a382b02 joins the epoch, the sequence number and the index.
+        // A WebSocket client of release 0.2.0 joins the epoch, the sequence number and the index.
         let item_cursor = format!("{}-0", cursor.rsplit_once('-').unwrap().0);
         let mut resumed = admin.open_events(ROOM_QUERY, &[("Last-Event-ID", &item_cursor)]).unwrap();
         assert_eq!(resumed.read_data()["jobId"], next_job_id);
