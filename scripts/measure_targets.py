@@ -19,7 +19,7 @@ from functools import partial
 from pathlib import Path
 
 from local_cluster import BINARY, NODE_COUNT, ROOT, Cluster
-from time_features import APP_DIRECTORY, CASES, RUST_DRIVER, measure_call_ms, mint_token
+from time_features import APP_DIRECTORY, CASES, RUST_DRIVER, SEED_PART_COUNT, measure_call_ms, mint_token
 
 BULK_ROW_COUNT = 5_000_000
 IDLE_DURATION_S = 4
@@ -143,7 +143,8 @@ def measure_light_load() -> str:
                 cluster.start_node(index)
             cluster.run_command("init")
             cluster.run_command("deploy", APP_DIRECTORY)
-            cluster.run_command("call", "seedRows", json.dumps({"part": 0, "body": ""}))
+            for part in range(SEED_PART_COUNT):
+                cluster.run_command("call", "seedRows", json.dumps({"part": part, "body": ""}))
             time.sleep(1)
             start_s = read_cpu_time_s(cluster)
             time.sleep(IDLE_DURATION_S)
@@ -168,7 +169,10 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", choices=cases)
     for name in parser.parse_args().cases:
         start_s = time.monotonic()
-        figures = cases[name]()
+        try:
+            figures = cases[name]()
+        except (OSError, RuntimeError, subprocess.CalledProcessError) as error:
+            figures = f"no result: {error}"
         print(f"{name} ({time.monotonic() - start_s:.0f} s): {figures}", flush=True)
 
 
