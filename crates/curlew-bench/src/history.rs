@@ -1,21 +1,21 @@
 //! What the clients sent and received: the checker's input.
 //!
-//! Rows and events are kept as digests, and an event's contents once per worker instead of once per
+//! Rows and events are kept as digests, and the change that an event announces once per record instead of once per
 //! delivery, so that a long run fits in memory. Times are microseconds on the run's [`Clock`](crate::Clock).
 
 use std::hash::Hash;
 use std::ops::{Range, RangeInclusive};
 
-use curlew_types::{Position, Seq};
+use curlew_types::Seq;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::app::{DriverId, DriverRow, JobId, JobRow, Room, ZoneId, compute_hash};
+pub use crate::deliveries::{Delivery, DeliveryList, NodeIndex};
 pub use crate::live_queries::{WatchNotice, WatchRecord};
 
 /// A client's index: drivers first, in the order of their ids, and then the other clients.
 pub type ClientId = u32;
-/// The index of a node or gateway in the run's list of URLs.
-pub type NodeIndex = u16;
 
 /// Stands for a query's result or a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,55 +158,37 @@ pub struct Read {
     pub result: Digest,
 }
 
-/// An event as it arrived. One event may be listed more than once.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ObservedEvent {
-    /// Its record and its index in the record.
-    pub position: Position,
-    /// Its room.
-    pub room: Room,
-    /// The change that it announces.
+/// What a delivered event says of its record. One announcement may be listed more than once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Announcement {
+    /// The record.
+    pub seq: Seq,
+    /// The change that the event announces.
     pub change: Change,
     /// The record's cluster time.
     pub at_ms: u64,
-    /// A hash of its name and data.
-    pub hash: u32,
 }
 
-/// A direct-mapped cache that lets the deliveries of one event share its record. A miss only repeats a record.
-pub(crate) struct EventCache {
-    event_indexes: Vec<u32>,
+/// A direct-mapped cache that lets the deliveries of one record share its announcement. A miss only repeats one.
+pub(crate) struct AnnouncementCache {
+    indexes: Vec<u32>,
 }
 
-impl EventCache {
-    /// Creates a cache that holds the events of at least `record_count` consecutive records.
+impl AnnouncementCache {
+    /// Creates a cache that holds the announcements of at least `record_count` consecutive records.
     pub fn new(record_count: usize) -> Self {
-        Self { event_indexes: vec![0; (2 * record_count).next_power_of_two()] }
+        Self { indexes: vec![0; record_count.next_power_of_two()] }
     }
 
-    /// Returns the index of `event` in `events`, to which it is added unless the cache finds it there.
-    pub fn intern_event(&mut self, events: &mut Vec<ObservedEvent>, event: ObservedEvent) -> u32 {
-        let slot =
-            (event.position.seq.0 as usize).wrapping_mul(2).wrapping_add(event.position.index as usize);
-        let mask = self.event_indexes.len() - 1;
-        let index = &mut self.event_indexes[slot & mask];
-        if events.get(*index as usize) != Some(&event) {
-            *index = events.len() as u32;
-            events.push(event);
+    /// Adds `announcement` to `announcements`, unless the cache finds it there.
+    pub fn add_announcement(&mut self, announcements: &mut Vec<Announcement>, announcement: Announcement) {
+        let mask = self.indexes.len() - 1;
+        let index = &mut self.indexes[announcement.seq.0 as usize & mask];
+        if announcements.get(*index as usize) != Some(&announcement) {
+            *index = announcements.len() as u32;
+            announcements.push(announcement);
         }
-        *index
     }
-}
-
-/// One `event` frame.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Delivery {
-    /// An index into [`History::events`].
-    pub event_index: u32,
-    /// The node that sent it.
-    pub node: NodeIndex,
-    /// When it arrived.
-    pub received_us: u64,
 }
 
 /// One `gap` frame.
@@ -252,7 +234,7 @@ pub struct Listener {
     /// The `seq` of that join's `joined` frame.
     pub joined_seq: Seq,
     /// Its events, in order of arrival.
-    pub deliveries: Vec<Delivery>,
+    pub deliveries: DeliveryList,
     /// Its gap notices, in order of arrival.
     pub gaps: Vec<GapNotice>,
     /// If it watched a query for each room, what it was told of them, in order.
@@ -326,8 +308,8 @@ pub struct History {
     pub writes: Vec<Write>,
     /// The answered queries.
     pub reads: Vec<Read>,
-    /// The contents of the delivered events.
-    pub events: Vec<ObservedEvent>,
+    /// What the delivered events say of their records.
+    pub announcements: Vec<Announcement>,
     /// The clients that joined rooms.
     pub listeners: Vec<Listener>,
     /// The final read of every row.
@@ -350,33 +332,29 @@ pub struct History {
 
 impl History {
     /// Replaces every time that a worker read from its clock.
-    pub(crate) fn convert_times(&mut self, convert_us: impl Fn(u64) -> u64) {
-        let writes = self
-            .writes
-            .iter_mut()
-            .flat_map(|write| [&mut write.scheduled_us, &mut write.sent_us, &mut write.received_us]);
-        let listeners = self.listeners.iter_mut().flat_map(|listener| {
+    pub(crate) fn convert_times(&mut self, convert_us: impl Fn(u64) -> u64 + Sync) {
+        let convert_time = |time_us: &mut u64| *time_us = convert_us(*time_us);
+        self.writes.par_iter_mut().for_each(|write| {
+            [&mut write.scheduled_us, &mut write.sent_us, &mut write.received_us]
+                .into_iter()
+                .for_each(convert_time);
+        });
+        self.listeners.par_iter_mut().for_each(|listener| {
             let outages =
                 listener.outages.iter_mut().flat_map(|outage| [&mut outage.start_us, &mut outage.end_us]);
             let watches = listener.watch_records.iter_mut().flatten().map(|record| &mut record.received_us);
-            listener
-                .deliveries
-                .iter_mut()
-                .map(|delivery| &mut delivery.received_us)
-                .chain(outages)
-                .chain(watches)
+            outages.chain(watches).for_each(convert_time);
+            let convert_delivery =
+                |delivery: Delivery| Delivery { received_us: convert_us(delivery.received_us), ..delivery };
+            listener.deliveries = listener.deliveries.iter().map(convert_delivery).collect();
         });
-        let pages = self.final_pages.iter_mut().map(|page| &mut page.sent_us);
-        writes.chain(listeners).chain(pages).for_each(|time_us| *time_us = convert_us(*time_us));
+        self.final_pages.iter_mut().map(|page| &mut page.sent_us).for_each(convert_time);
     }
 
-    /// Adds another worker's records, without the events that `event_cache` finds in this history.
-    pub(crate) fn merge(&mut self, mut other: Self, event_cache: &mut EventCache) {
-        let indexes = Vec::from_iter(
-            other.events.into_iter().map(|event| event_cache.intern_event(&mut self.events, event)),
-        );
-        for delivery in other.listeners.iter_mut().flat_map(|listener| &mut listener.deliveries) {
-            delivery.event_index = indexes[delivery.event_index as usize];
+    /// Adds another worker's records, without the announcements that `cache` finds in this history.
+    pub(crate) fn merge(&mut self, mut other: Self, cache: &mut AnnouncementCache) {
+        for announcement in other.announcements {
+            cache.add_announcement(&mut self.announcements, announcement);
         }
         self.writes.append(&mut other.writes);
         self.reads.append(&mut other.reads);

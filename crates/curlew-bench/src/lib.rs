@@ -17,6 +17,7 @@ mod closed_loop;
 mod cluster;
 mod counters;
 mod dataset;
+mod deliveries;
 mod error;
 mod fan_out;
 mod fault_cost;

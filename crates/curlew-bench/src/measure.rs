@@ -187,10 +187,9 @@ impl<'a> Measurer<'a> {
             listener.rooms.iter().for_each(|room| listeners_by_room.entry(*room).or_default().push(listener));
         }
         let measure_listener = |mut metrics: DeliveryMetrics, listener| {
-            for (OwedEvent { room, event }, delivery) in match_deliveries(self.history, self.log, listener) {
-                if interval_us.contains(&event.cause.scheduled_us) {
-                    let received_us = delivery.map(|delivery| delivery.received_us);
-                    self.count_delivery(&mut metrics, listener, room, event.cause, received_us);
+            for (OwedEvent { room, change, .. }, received_us) in match_deliveries(self.log, listener) {
+                if interval_us.contains(&change.cause.scheduled_us) {
+                    self.count_delivery(&mut metrics, listener, room, change.cause, received_us);
                 }
             }
             metrics
@@ -339,11 +338,11 @@ mod tests {
     fn a_delivery_is_late_past_100_ms_from_the_scheduled_time_or_if_it_never_comes() {
         // A delivery of the scenario arrives 4 ms after its call was scheduled.
         let delay = |delay_us| {
-            move |scenario: &mut Scenario| scenario.get_listener(0).deliveries[0].received_us += delay_us
+            move |scenario: &mut Scenario| scenario.edit_deliveries(0, |list| list[0].received_us += delay_us)
         };
         assert_eq!(count_late(delay(96_000))[1], (0, 2));
         assert_eq!(count_late(delay(96_001))[1], (1, 2));
-        assert_eq!(count_late(|scenario| scenario.get_listener(0).deliveries.clear())[1], (2, 2));
+        assert_eq!(count_late(|scenario| scenario.edit_deliveries(0, Vec::clear))[1], (2, 2));
     }
 
     #[test]
@@ -356,7 +355,7 @@ mod tests {
                     start_us: get_time_us(1),
                     end_us: get_time_us(2) + 500_000,
                 });
-                listener.deliveries[0].received_us += 500_000;
+                scenario.edit_deliveries(client, |list| list[0].received_us += 500_000);
             }
         };
         assert_eq!(count_late(disconnect(OTHER_DASHBOARD, OutageCause::Server)), [(3, 16), (0, 2), (2, 17)]);

@@ -17,7 +17,7 @@ use crate::checkpoints::CheckpointWatcher;
 use crate::cluster::{ClusterAccess, POLL_INTERVAL, require_success};
 use crate::dataset::{Dataset, DatasetSpec};
 use crate::fault_cost::read_fault_times;
-use crate::history::EventCache;
+use crate::history::AnnouncementCache;
 use crate::interference::Interference;
 use crate::pool::{ClockDrift, PoolOptions, WorkerPool};
 use crate::search::search_max_writes;
@@ -332,17 +332,17 @@ impl<'a> Run<'a> {
         let write_count = counters.write_count as usize * 9 / 8;
         results.history.reads.reserve(counters.read_count as usize);
         results.history.writes.reserve(write_count);
-        results.history.events.reserve(write_count * 3 / 2);
-        let mut event_cache = EventCache::new(write_count);
+        results.history.announcements.reserve(write_count);
+        let mut announcement_cache = AnnouncementCache::new(write_count);
         let merge_results = |mut worker_results: WorkerResults, drift: Option<&ClockDrift>| {
             if let Some(drift) = drift {
                 worker_results.history.convert_times(|time_us| drift.correct_time_us(time_us));
                 clock_error_us = clock_error_us.max(Some(drift.compute_corrected_error_us()));
             }
-            results.merge(worker_results, &mut event_cache);
+            results.merge(worker_results, &mut announcement_cache);
         };
         self.workers.collect_results(Command::SendResults, merge_results).await?;
-        drop(event_cache);
+        drop(announcement_cache);
         results.history.clock_error_us = clock_error_us;
         results.history.isolations.clone_from(&observations.isolations);
         if self.workload.shows_progress {

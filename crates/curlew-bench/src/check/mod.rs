@@ -13,7 +13,7 @@ pub(crate) mod tests;
 
 pub use curlew_checker::{ViolationKind, Violations};
 
-pub(crate) use self::replay::{Cause, CommittedEvent, EventLog};
+pub(crate) use self::replay::{Cause, CommittedChange, EventLog};
 use crate::dataset::Dataset;
 use crate::history::History;
 use crate::live_queries::check::check_watches;
@@ -42,14 +42,14 @@ pub fn check_history(dataset: &Dataset, history: &History) -> HistoryFindings {
         violations.add(ViolationKind::UnexpectedFrame, format_args!("{anomaly}"));
     }
     check_state_hashes(&history.state_hashes, &mut violations);
+    let order = order::rebuild_order(history, &mut violations);
+    order::check_isolations(history, &order, &mut violations);
     let mut order_violations = Violations::default();
-    let replay_history = || {
-        let records = order::rebuild_order(history, &mut violations);
-        order::check_isolations(history, &records, &mut violations);
-        replay::replay_records(dataset, history, &records, &mut violations)
-    };
-    let ((event_log, mut unchecked_count), ()) =
-        rayon::join(replay_history, || order::check_write_order(history, &mut order_violations));
+    let ((event_log, mut unchecked_count), ()) = rayon::join(
+        || replay::replay_records(dataset, history, &order, &mut violations),
+        || order::check_write_order(history, &order, &mut order_violations),
+    );
+    drop(order);
     violations.merge(order_violations);
     streams::check_listeners(history, &event_log, &mut violations);
     unchecked_count += check_watches(history, &event_log, &mut violations);

@@ -5,7 +5,7 @@ use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 use rayon::prelude::*;
 
 use super::{ViolationKind, Violations};
-use crate::history::{Change, History, Outcome, Write};
+use crate::history::{Announcement, Change, History, Outcome, Write};
 
 /// How far cluster time may be ahead of the run's clock, when a due time is compared with the latter.
 const MAX_CLOCK_SKEW_US: u64 = 1_000_000;
@@ -21,20 +21,63 @@ pub struct Record<'a> {
     pub write: Option<&'a Write>,
 }
 
-/// Returns the records up to the final read, in order.
-pub fn rebuild_order<'a>(history: &'a History, violations: &mut Violations) -> Vec<Record<'a>> {
-    let mut records: Vec<Record<'a>> = history.writes.iter().filter_map(build_answered_record).collect();
-    let writes: HashMap<Change, &Write> = history.writes.iter().map(|write| (write.change, write)).collect();
-    let mut announced: Vec<_> =
-        history.events.iter().map(|event| (event.position.seq, event.change, event.at_ms)).collect();
-    announced.par_sort_unstable();
-    announced.dedup_by_key(|(seq, change, _)| (*seq, *change));
+/// The committed order, as far as clients saw it.
+pub struct Order<'a> {
+    /// The writes that were committed or rejected, in order of `seq`.
+    answered: Vec<(Seq, &'a Write)>,
+    /// The records that only events revealed, in order of `seq`.
+    announced: Vec<Record<'a>>,
+    final_seq: Seq,
+}
 
+impl<'a> Order<'a> {
+    /// Returns the records up to the final read, in order.
+    pub fn list_records(&self) -> impl Iterator<Item = Record<'a>> {
+        self.list_all_records().take_while(|record| record.seq <= self.final_seq)
+    }
+
+    /// Returns the most records that [`Self::list_records`] can return.
+    pub fn count_records(&self) -> usize {
+        self.answered.len() + self.announced.len()
+    }
+
+    fn list_all_records(&self) -> impl Iterator<Item = Record<'a>> {
+        let mut answered = self.answered.iter().copied().map(build_answered_record).peekable();
+        let mut announced = self.announced.iter().copied().peekable();
+        std::iter::from_fn(move || {
+            let next_seq = answered.peek().map(|record| record.seq);
+            announced
+                .next_if(|record| next_seq.is_none_or(|seq| record.seq < seq))
+                .or_else(|| answered.next())
+        })
+    }
+}
+
+/// Rebuilds the order, and reports the events and replies that contradict each other.
+pub fn rebuild_order<'a>(history: &'a History, violations: &mut Violations) -> Order<'a> {
+    let mut answered = Vec::with_capacity(history.writes.len());
+    answered.extend(history.writes.iter().filter_map(|write| Some((write.outcome.get_seq()?, write))));
+    answered.par_sort_unstable_by_key(|(seq, _)| *seq);
+
+    let has_reply = |announcement: &Announcement| {
+        let later = &answered[answered.partition_point(|(seq, _)| *seq < announcement.seq)..];
+        later.iter().take_while(|(seq, _)| *seq == announcement.seq).any(|(_, write)| {
+            write.change == announcement.change && matches!(write.outcome, Outcome::Committed { .. })
+        })
+    };
+    let mut unanswered: Vec<Announcement> =
+        history.announcements.par_iter().copied().filter(|announcement| !has_reply(announcement)).collect();
+    unanswered.par_sort_unstable();
+    unanswered.dedup_by_key(|announcement| (announcement.seq, announcement.change));
+    let changes: HashSet<Change> = unanswered.iter().map(|announcement| announcement.change).collect();
+    let writes = history.writes.par_iter().filter(|write| changes.contains(&write.change));
+    let writes: HashMap<Change, &Write> = writes.map(|write| (write.change, write)).collect();
+
+    let mut announced = Vec::new();
     let mut resolved_unknowns = HashSet::new();
-    for (seq, change, at_ms) in announced {
+    for Announcement { seq, change, at_ms } in unanswered {
         let write = writes.get(&change).copied();
         let kind = match write.map(|write| write.outcome) {
-            Some(Outcome::Committed { seq: answered_seq, .. }) if answered_seq == seq => continue,
             Some(Outcome::Unknown) if resolved_unknowns.insert(change) => None,
             None if matches!(change, Change::Expire(..) | Change::DeleteThrough(_)) => None,
             Some(Outcome::Committed { .. } | Outcome::Unknown) => Some(ViolationKind::DuplicateEffect),
@@ -43,42 +86,39 @@ pub fn rebuild_order<'a>(history: &'a History, violations: &mut Violations) -> V
         };
         match kind {
             Some(kind) => violations.add(kind, format_args!("seq {seq} emitted {change:?}; call: {write:?}")),
-            None => records.push(Record { seq, change, at_ms, write }),
+            None => announced.push(Record { seq, change, at_ms, write }),
         }
     }
 
-    records.par_sort_unstable_by_key(|record| record.seq);
-    for pair in records.windows(2).filter(|pair| pair[0].seq == pair[1].seq) {
-        violations.add(ViolationKind::ConflictingSeq, format_args!("{:?} and {:?}", pair[0], pair[1]));
+    let order = Order { answered, announced, final_seq: history.get_final_seq() };
+    let mut last_record: Option<Record<'_>> = None;
+    for record in order.list_all_records() {
+        if let Some(earlier) = last_record.replace(record).filter(|earlier| earlier.seq == record.seq) {
+            violations.add(ViolationKind::ConflictingSeq, format_args!("{earlier:?} and {record:?}"));
+        }
     }
-    let final_seq = history.get_final_seq();
-    records.retain(|record| record.seq <= final_seq);
-    records
+    order
 }
 
-fn build_answered_record(write: &Write) -> Option<Record<'_>> {
+fn build_answered_record((seq, write): (Seq, &Write)) -> Record<'_> {
     let at_ms = if let Outcome::Committed { at_ms, .. } = write.outcome { at_ms } else { 0 };
-    Some(Record { seq: write.outcome.get_seq()?, change: write.change, at_ms, write: Some(write) })
+    Record { seq, change: write.change, at_ms, write: Some(write) }
 }
 
 /// Checks that the order respects real time and each client's own order, and that the final read
 /// follows everything that was answered or delivered before it.
-pub fn check_write_order(history: &History, violations: &mut Violations) {
-    let mut answered: Vec<(Seq, &Write)> =
-        history.writes.iter().filter_map(|write| Some((write.outcome.get_seq()?, write))).collect();
-
+pub fn check_write_order(history: &History, Order { answered, .. }: &Order<'_>, violations: &mut Violations) {
     let mut last_seqs = HashMap::new();
-    for (seq, write) in &answered {
-        if let Some(earlier_seq) = last_seqs.insert(write.client, *seq).filter(|earlier| earlier > seq) {
+    for (seq, write) in history.writes.iter().filter_map(|write| Some((write.outcome.get_seq()?, write))) {
+        if let Some(earlier_seq) = last_seqs.insert(write.client, seq).filter(|earlier| *earlier > seq) {
             let description =
                 format_args!("{write:?} precedes its client's earlier write, seq {earlier_seq}");
             violations.add(ViolationKind::WriteOrder, description);
         }
     }
 
-    answered.par_sort_unstable_by_key(|(seq, _)| *seq);
     let mut last_sent: Option<&Write> = None;
-    for (_, write) in &answered {
+    for (_, write) in answered {
         if let Some(later) = last_sent.filter(|later| history.is_before(write.received_us, later.sent_us)) {
             let description = format_args!("{later:?} precedes {write:?}, but was sent after its answer");
             violations.add(ViolationKind::WriteOrder, description);
@@ -87,9 +127,9 @@ pub fn check_write_order(history: &History, violations: &mut Violations) {
     }
 
     let Some(oldest_page) = history.final_pages.iter().min_by_key(|page| page.seq) else { return };
-    let deliveries = history.listeners.par_iter().flat_map_iter(|listener| &listener.deliveries);
+    let deliveries = history.listeners.par_iter().flat_map_iter(|listener| listener.deliveries.iter());
     let newest_seen_seq = deliveries
-        .map(|delivery| (history.events[delivery.event_index as usize].position.seq, delivery.received_us))
+        .map(|delivery| (delivery.position.seq, delivery.received_us))
         .chain(answered.par_iter().map(|(seq, write)| (*seq, write.received_us)))
         .filter_map(|(seq, received_us)| history.is_before(received_us, oldest_page.sent_us).then_some(seq))
         .max();
@@ -104,22 +144,24 @@ pub fn check_write_order(history: &History, violations: &mut Violations) {
 ///
 /// A record whose call was sent after the interval began is such a record, and so is every later one.
 /// Older records may still arrive during the interval, because they can be on their way.
-pub fn check_isolations(history: &History, records: &[Record<'_>], violations: &mut Violations) {
+pub fn check_isolations(history: &History, order: &Order<'_>, violations: &mut Violations) {
     for isolation in &history.isolations {
-        let is_new = |record: &&Record<'_>| match (record.write, record.change) {
+        let is_new = |record: &Record<'_>| match (record.write, record.change) {
             (Some(write), _) => write.sent_us >= isolation.start_us,
             (None, Change::Expire(_, due_ms)) => due_ms * 1_000 >= isolation.start_us + MAX_CLOCK_SKEW_US,
             (None, _) => false,
         };
-        let Some(first_new_seq) = records.iter().find(is_new).map(|record| record.seq) else { continue };
+        let Some(first_new_seq) = order.list_records().find(is_new).map(|record| record.seq) else {
+            continue;
+        };
         let answers = history.writes.iter().filter_map(|write| {
             Some((write.client, write.node, write.received_us, write.outcome.get_seq()?))
         });
         let deliveries = history.listeners.iter().flat_map(|listener| {
-            listener.deliveries.iter().map(|delivery| {
-                let seq = history.events[delivery.event_index as usize].position.seq;
-                (listener.client, delivery.node, delivery.received_us, seq)
-            })
+            listener
+                .deliveries
+                .iter()
+                .map(|delivery| (listener.client, delivery.node, delivery.received_us, delivery.position.seq))
         });
         for (client, node, received_us, seq) in answers.chain(deliveries) {
             let is_during = (isolation.start_us..isolation.end_us).contains(&received_us);

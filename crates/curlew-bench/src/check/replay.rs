@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashMapExt, HashSet};
 use rayon::prelude::*;
 
 use super::model::{CapturedResult, Model};
-use super::order::Record;
+use super::order::{Order, Record};
 use super::{ViolationKind, Violations};
 use crate::app::{DriverId, JobId, Room};
 use crate::dataset::Dataset;
@@ -16,12 +16,13 @@ use crate::live_queries::model::{ExpectedResults, WatchModel};
 
 /// The reads that are compared together, on all cores.
 const READ_BATCH_SIZE: usize = 1 << 16;
+const MAX_EVENTS_PER_CHANGE: u32 = 2;
 
-/// An event that the model emitted.
+/// A change that the model made. Its events differ only in their rooms and indexes.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct CommittedEvent {
-    pub position: Position,
-    /// The hash of its name and data, or `None` if unseen changes may have affected them.
+pub(crate) struct CommittedChange {
+    pub seq: Seq,
+    /// The hash of its events' name and data, or `None` if unseen changes may have affected them.
     pub hash: Option<u32>,
     pub cause: Cause,
 }
@@ -47,8 +48,9 @@ impl From<&Write> for Cause {
 /// Everything that the model emitted up to the final read.
 #[derive(Default)]
 pub(crate) struct EventLog {
-    /// Each room's events, in order.
-    pub rooms: HashMap<Room, Vec<CommittedEvent>>,
+    changes: Vec<CommittedChange>,
+    /// Each room's events in order, as the index in `changes` times [`MAX_EVENTS_PER_CHANGE`], plus the event's index.
+    rooms: HashMap<Room, Vec<u32>>,
     /// The changes of the calls that committed although their callers were not told so.
     pub unanswered_commits: HashSet<Change>,
     /// For each timeout that ran, its due time and its record's time.
@@ -57,6 +59,25 @@ pub(crate) struct EventLog {
     pub unseen_rooms: HashSet<Room>,
     /// Empty unless the clients had watches.
     pub watch_results: ExpectedResults,
+}
+
+impl EventLog {
+    /// Returns the events of `room` in order.
+    pub fn list_events(&self, room: Room) -> impl Iterator<Item = (Position, &CommittedChange)> {
+        self.rooms.get(&room).into_iter().flatten().map(|event_id| {
+            let change = &self.changes[(event_id / MAX_EVENTS_PER_CHANGE) as usize];
+            (Position { seq: change.seq, index: event_id % MAX_EVENTS_PER_CHANGE }, change)
+        })
+    }
+
+    fn add_change(&mut self, change: CommittedChange, rooms: [Option<Room>; MAX_EVENTS_PER_CHANGE as usize]) {
+        let first_event_id = u32::try_from(self.changes.len() * MAX_EVENTS_PER_CHANGE as usize)
+            .expect("a history has fewer than 2^31 changes");
+        self.changes.push(change);
+        for (room, event_id) in rooms.into_iter().flatten().zip(first_event_id..) {
+            self.rooms.entry(room).or_default().push(event_id);
+        }
+    }
 }
 
 /// A read whose comparison waits for a batch.
@@ -77,14 +98,15 @@ struct Replay<'a> {
     unchecked_count: u64,
 }
 
-/// Returns the events that `records` emit, and the number of comparisons that had to be skipped.
+/// Returns the events that the records of `order` emit, and the number of comparisons that had to be skipped.
 pub fn replay_records(
     dataset: &Dataset,
     history: &History,
-    records: &[Record<'_>],
+    order: &Order<'_>,
     violations: &mut Violations,
 ) -> (EventLog, u64) {
-    let log = EventLog { unseen_rooms: find_unseen_rooms(history), ..EventLog::default() };
+    let changes = Vec::with_capacity(order.count_records());
+    let log = EventLog { changes, unseen_rooms: find_unseen_rooms(history), ..EventLog::default() };
     let mut replay = Replay {
         dataset,
         pending_reads: Vec::new(),
@@ -100,7 +122,7 @@ pub fn replay_records(
     pages.sort_unstable_by_key(|page| page.seq);
 
     let (mut reads, mut pages) = (reads.into_iter().peekable(), pages.into_iter().peekable());
-    for record in records.iter().map(Some).chain([None]) {
+    for record in order.list_records().map(Some).chain([None]) {
         let next_seq = record.map_or(Seq(u64::MAX), |record| record.seq);
         while let Some((_, read)) = reads.next_if(|(seq, _)| *seq < next_seq) {
             replay.check_read(read, history.seeded_seq);
@@ -295,10 +317,7 @@ impl<'a> Replay<'a> {
         }
         self.log.timeouts_ms.extend(due_ms.map(|due_ms| (due_ms, at_ms)));
         let hash = self.is_exact(target).then_some(effects.event_hash);
-        for (index, room) in (0..).zip(effects.rooms.into_iter().flatten()) {
-            let event = CommittedEvent { position: Position { seq, index }, hash, cause };
-            self.log.rooms.entry(room).or_default().push(event);
-        }
+        self.log.add_change(CommittedChange { seq, hash, cause }, effects.rooms);
         self.update_watches(seq, cause, target);
     }
 

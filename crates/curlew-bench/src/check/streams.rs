@@ -4,55 +4,46 @@ use curlew_checker::{StreamChecker, StreamEvent};
 use curlew_types::{Position, Seq};
 use rayon::prelude::*;
 
-use super::{CommittedEvent, EventLog, ViolationKind, Violations};
+use super::{CommittedChange, EventLog, ViolationKind, Violations};
 use crate::app::Room;
-use crate::history::{Delivery, History, Listener, ObservedEvent};
+use crate::history::{Delivery, History, Listener};
 
 /// A committed event of a listener's rooms, after its join.
 pub struct OwedEvent<'a> {
     pub room: Room,
-    pub event: &'a CommittedEvent,
+    position: Position,
+    pub change: &'a CommittedChange,
 }
 
 impl StreamEvent for OwedEvent<'_> {
     type Room = Room;
 
     fn get_address(&self) -> (&Room, Position) {
-        (&self.room, self.event.position)
+        (&self.room, self.position)
     }
 }
 
 fn list_owed_events<'a>(log: &'a EventLog, listener: &Listener) -> Vec<OwedEvent<'a>> {
     let mut owed = Vec::new();
     for &room in &listener.rooms {
-        let events = log.rooms.get(&room).into_iter().flatten();
-        let events = events.filter(|event| event.position.seq > listener.joined_seq);
-        owed.extend(events.map(|event| OwedEvent { room, event }));
+        let events = log.list_events(room).filter(|(position, _)| position.seq > listener.joined_seq);
+        owed.extend(events.map(|(position, change)| OwedEvent { room, position, change }));
     }
-    owed.sort_by_key(|owed| owed.event.position);
+    owed.sort_by_key(|owed| owed.position);
     owed
 }
 
-/// Returns the events owed to `listener` in commit order, each with its first delivery.
-pub fn match_deliveries<'a>(
-    history: &'a History,
-    log: &'a EventLog,
-    listener: &'a Listener,
-) -> Vec<(OwedEvent<'a>, Option<&'a Delivery>)> {
+/// Returns the events owed to `listener` in commit order, each with the time of its first delivery.
+pub fn match_deliveries<'a>(log: &'a EventLog, listener: &Listener) -> Vec<(OwedEvent<'a>, Option<u64>)> {
     let mut matches = Vec::from_iter(list_owed_events(log, listener).into_iter().map(|owed| (owed, None)));
-    for delivery in &listener.deliveries {
-        let event = get_event(history, delivery);
-        if let Ok(index) = matches.binary_search_by_key(&event.position, |(owed, _)| owed.event.position)
-            && matches[index].0.room == event.room
+    for Delivery { position, room, received_us, .. } in listener.deliveries.iter() {
+        if let Ok(index) = matches.binary_search_by_key(&position, |(owed, _)| owed.position)
+            && matches[index].0.room == room
         {
-            matches[index].1.get_or_insert(delivery);
+            matches[index].1.get_or_insert(received_us);
         }
     }
     matches
-}
-
-fn get_event<'a>(history: &'a History, delivery: &Delivery) -> &'a ObservedEvent {
-    &history.events[delivery.event_index as usize]
 }
 
 /// Checks that each listener got exactly the committed events of its rooms, in order.
@@ -66,14 +57,14 @@ pub fn check_listeners(history: &History, log: &EventLog, violations: &mut Viola
             while let Some(gap) = gaps.next_if(|gap| gap.delivery_count <= index) {
                 stream.gaps.add_notice(gap.rooms.iter().copied(), gap.through);
             }
-            let Some(event) = delivery.map(|delivery| get_event(history, delivery)) else { break };
+            let Some(event) = delivery else { break };
             let is_genuine = |committed: Option<&OwedEvent<'_>>| match committed {
-                Some(committed) => committed.event.hash.is_none_or(|hash| hash == event.hash),
+                Some(committed) => committed.change.hash.is_none_or(|hash| hash == event.hash),
                 // The model is complete up to the final read, unless changes went unseen.
                 None => event.position.seq > final_seq || !log.unseen_rooms.is_empty(),
             };
             if let Err(kind) = stream.check_event(&owed, &event.room, event.position, is_genuine) {
-                violations.add(kind, format_args!("client {client} got {event:?} in {delivery:?}"));
+                violations.add(kind, format_args!("client {client} got {event:?}"));
             }
         }
         stream.advance_to(&owed, Position::end_of(Seq(u64::MAX)));

@@ -198,20 +198,13 @@ impl Scenario {
 
     fn emit_event(&mut self, seq: u64, rooms: &[Room], change: Change, hash: u32) {
         self.save_rows(seq);
+        self.history.announcements.push(Announcement { seq: Seq(seq), change, at_ms: get_time_ms(seq) });
         for (index, room) in (0..).zip(rooms) {
-            let event_index = self.history.events.len() as u32;
             let position = Position { seq: Seq(seq), index };
-            self.history.events.push(ObservedEvent {
-                position,
-                room: *room,
-                change,
-                at_ms: get_time_ms(seq),
-                hash,
-            });
             for listener in self.history.listeners.iter_mut().filter(|listener| listener.rooms.contains(room))
             {
                 let (node, received_us) = (listener.client as NodeIndex, get_time_us(seq) + 2_000);
-                listener.deliveries.push(Delivery { event_index, node, received_us });
+                listener.deliveries.push(Delivery { position, room: *room, hash, node, received_us });
             }
         }
     }
@@ -302,14 +295,21 @@ impl Scenario {
         &mut self.history.listeners[client as usize]
     }
 
+    pub fn edit_deliveries<T>(&mut self, client: ClientId, edit: impl FnOnce(&mut Vec<Delivery>) -> T) -> T {
+        let list = &mut self.get_listener(client).deliveries;
+        let mut deliveries = Vec::from_iter(list.iter());
+        let result = edit(&mut deliveries);
+        *list = DeliveryList::from_iter(deliveries);
+        result
+    }
+
     fn get_write(&mut self, change: Change) -> &mut Write {
         self.history.writes.iter_mut().find(|write| write.change == change).unwrap()
     }
 
     /// Replaces delivery `index` of `client` with a gap notice that arrives after `delivery_count` others.
     fn replace_with_gap(&mut self, client: ClientId, index: usize, delivery_count: usize) {
-        let event_index = self.get_listener(client).deliveries.remove(index).event_index;
-        let ObservedEvent { room, position, .. } = self.history.events[event_index as usize];
+        let Delivery { room, position, .. } = self.edit_deliveries(client, |list| list.remove(index));
         self.get_listener(client).gaps.push(GapNotice {
             delivery_count,
             rooms: vec![room],
@@ -462,7 +462,7 @@ fn p3_an_event_was_never_committed() {
     check_edit(&[PhantomEvent], |scenario| {
         scenario.emit_event(12, &[Room::Zone(ZONE)], Change::Accept(OPEN_JOB, BOB), 0)
     });
-    check_edit(&[PhantomEvent], |scenario| scenario.history.events[0].hash ^= 1);
+    check_edit(&[PhantomEvent], |scenario| scenario.edit_deliveries(DASHBOARD, |list| list[0].hash ^= 1));
 }
 
 #[test]
@@ -476,21 +476,20 @@ fn p3_an_event_is_from_another_room_or_from_before_the_join() {
 #[test]
 fn p3_an_event_is_repeated() {
     check_edit(&[DuplicateEvent], |scenario| {
-        let deliveries = &mut scenario.get_listener(DASHBOARD).deliveries;
-        deliveries.insert(1, deliveries[1]);
+        scenario.edit_deliveries(DASHBOARD, |list| list.insert(1, list[1]));
     });
 }
 
 #[test]
 fn p3_events_are_reordered() {
-    check_edit(&[ReorderedEvent], |scenario| scenario.get_listener(DASHBOARD).deliveries.swap(1, 2));
+    check_edit(&[ReorderedEvent], |scenario| scenario.edit_deliveries(DASHBOARD, |list| list.swap(1, 2)));
 }
 
 #[test]
 fn p3_an_event_is_missing() {
-    check_edit(&[MissingEvent], |scenario| _ = scenario.get_listener(DASHBOARD).deliveries.remove(2));
-    check_edit(&[MissingEvent], |scenario| _ = scenario.get_listener(ANN.0).deliveries.pop());
-    check_edit(&[MissingEvent], |scenario| scenario.get_listener(ANN.0).deliveries.clear());
+    check_edit(&[MissingEvent], |scenario| _ = scenario.edit_deliveries(DASHBOARD, |list| list.remove(2)));
+    check_edit(&[MissingEvent], |scenario| _ = scenario.edit_deliveries(ANN.0, Vec::pop));
+    check_edit(&[MissingEvent], |scenario| scenario.edit_deliveries(ANN.0, Vec::clear));
 }
 
 #[test]
@@ -513,9 +512,7 @@ fn a_change_that_gaps_hide_from_every_listener_is_counted_and_hides_no_lost_writ
         scenario.replace_with_gap(dashboard, 5, 5);
     }
     // Nobody received the timeout's event, so no worker recorded it.
-    let is_timeout = |event: &&mut ObservedEvent| matches!(event.change, Change::Expire(..));
-    let first_event = scenario.history.events[0];
-    *scenario.history.events.iter_mut().find(is_timeout).unwrap() = first_event;
+    scenario.history.announcements.retain(|announcement| !matches!(announcement.change, Change::Expire(..)));
     assert_violations(&scenario, &[]);
     assert!(check_history(&scenario.dataset, &scenario.history).unchecked_count > 0);
     scenario.history.final_pages[0].rows[OPEN_JOB as usize - 1] = Digest::MISSING;
@@ -575,15 +572,23 @@ fn an_unexpected_frame_is_a_violation() {
 }
 
 #[test]
-fn merged_histories_keep_their_deliveries() {
+fn merged_histories_keep_their_deliveries_and_announcements() {
     let mut scenario = Scenario::build_valid();
     let listeners = scenario.history.listeners.split_off(3);
-    let mut other = History { listeners, events: scenario.history.events.clone(), ..History::default() };
-    other.events.reverse();
-    let last_index = other.events.len() as u32 - 1;
-    for delivery in other.listeners.iter_mut().flat_map(|listener| &mut listener.deliveries) {
-        delivery.event_index = last_index - delivery.event_index;
-    }
-    scenario.history.merge(other, &mut crate::history::EventCache::new(4));
+    let announcements = scenario.history.announcements.iter().rev().copied().collect();
+    // Only the other worker then knows of the timeout and the deletion.
+    scenario.history.announcements.truncate(3);
+    let other = History { listeners, announcements, ..History::default() };
+    scenario.history.merge(other, &mut AnnouncementCache::new(4));
     assert_violations(&scenario, &[]);
+}
+
+#[test]
+fn a_merge_keeps_an_announcement_that_contradicts_another_of_its_record() {
+    let mut scenario = Scenario::build_valid();
+    let mut announcements = std::mem::take(&mut scenario.history.announcements);
+    announcements.push(Announcement { change: Change::Move(ANN, 5), ..announcements[0] });
+    let other = History { announcements, ..History::default() };
+    scenario.history.merge(other, &mut AnnouncementCache::new(64));
+    assert_violations(&scenario, &[PhantomEvent]);
 }

@@ -5,11 +5,11 @@ use curlew_types::{CallError, ErrorOutcome, Payload, SystemCode, ValueError};
 use serde::Serialize;
 
 use crate::app::{
-    DeletedEvent, DriverId, DriverRow, JobEvent, JobId, JobRow, MovedEvent, ZoneId, compute_hash,
+    DeletedEvent, DriverId, DriverRow, JobEvent, JobId, JobRow, MovedEvent, Room, ZoneId, compute_hash,
     encode_arguments,
 };
 use crate::dataset::Dataset;
-use crate::history::{Change, Digest, ObservedEvent, Outcome, ReadTarget, Rejection};
+use crate::history::{Announcement, Change, Digest, Outcome, ReadTarget, Rejection};
 use crate::mix::Mix;
 
 #[derive(Serialize)]
@@ -114,8 +114,8 @@ pub fn decode_job_list(payload: &Payload) -> Result<Digest, ValueError> {
     payload.to_value().map(|rows: Vec<JobRow<&str>>| Digest::from_list(rows.iter().map(Digest::from_job)))
 }
 
-/// Interprets an event, or describes why the application cannot have emitted it.
-pub fn decode_event(event: &RoomEvent) -> Result<ObservedEvent, String> {
+/// Returns an event's announcement, room and hash, or describes why the application cannot have emitted it.
+pub fn decode_event(event: &RoomEvent) -> Result<(Announcement, Room, u32), String> {
     let name = &*event.name;
     let describe_error = |error: ValueError| error.to_string();
     let (change, at_ms, hash) = match name {
@@ -139,5 +139,5 @@ pub fn decode_event(event: &RoomEvent) -> Result<ObservedEvent, String> {
             (change, data.at_ms, compute_hash(&(name, data)))
         }
     };
-    Ok(ObservedEvent { position: event.cursor.position, room: event.room.parse()?, change, at_ms, hash })
+    Ok((Announcement { seq: event.cursor.position.seq, change, at_ms }, event.room.parse()?, hash))
 }

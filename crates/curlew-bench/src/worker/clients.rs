@@ -29,8 +29,8 @@ use crate::cluster::ClusterAccess;
 use crate::dataset::{ClientSpec, Dataset};
 use crate::goodput::EndedCall;
 use crate::history::{
-    Change, ClientId, Delivery, EventCache, GapNotice, Listener, NodeIndex, Outage, OutageCause, Outcome,
-    Read, ReadTarget, Write,
+    AnnouncementCache, Change, ClientId, Delivery, GapNotice, Listener, NodeIndex, Outage, OutageCause,
+    Outcome, Read, ReadTarget, Write,
 };
 use crate::link_load::{MemoryClient, WorkerGateway};
 use crate::live_queries::watcher::Watcher;
@@ -132,7 +132,7 @@ pub struct Clients {
     locations: Vec<Option<NodeIndex>>,
     /// All deliveries, each with its connection's index. One vector can be reserved ahead of the load.
     pub deliveries: Vec<(u32, Delivery)>,
-    event_cache: EventCache,
+    announcement_cache: AnnouncementCache,
     /// The indexes of the writes that were answered since they were last taken.
     new_answers: Vec<usize>,
     /// Calls that are scheduled in this interval count towards the histograms.
@@ -168,7 +168,7 @@ impl Clients {
             connections: Vec::new(),
             locations: Vec::new(),
             deliveries: Vec::new(),
-            event_cache: EventCache::new(CACHED_RECORD_COUNT),
+            announcement_cache: AnnouncementCache::new(CACHED_RECORD_COUNT),
             new_answers: Vec::new(),
             measured_us: 0..0,
             records_goodput: false,
@@ -373,7 +373,6 @@ impl Clients {
             }
         }
         for connection in &mut self.connections {
-            connection.listener.deliveries.reserve_exact(connection.delivery_count);
             connection.listener.watch_records =
                 connection.watcher.take().map(|watcher| watcher.into_records());
             connection.listener.last_node = connection.node;
@@ -381,6 +380,7 @@ impl Clients {
         for (index, delivery) in self.deliveries {
             self.connections[index as usize].listener.deliveries.push(delivery);
         }
+        self.connections.iter_mut().for_each(|connection| connection.listener.deliveries.shrink_to_fit());
         let listeners = self.connections.into_iter().map(|connection| connection.listener);
         self.results.history.listeners.extend(listeners);
         self.results
@@ -566,18 +566,19 @@ impl Clients {
 
     fn record_event(&mut self, index: usize, event: &RoomEvent) {
         let received_us = self.clock.read_us();
-        let observed = match decode_event(event) {
-            Ok(observed) => observed,
+        let (announcement, room, hash) = match decode_event(event) {
+            Ok(decoded) => decoded,
             Err(error) => return self.record_anomaly(index, format_args!("{event:?}: {error}")),
         };
         let history = &mut self.results.history;
-        if matches!(observed.change, Change::Expire(_, due_ms) if due_ms <= history.due_by_ms) {
+        if matches!(announcement.change, Change::Expire(_, due_ms) if due_ms <= history.due_by_ms) {
             self.last_overdue_timeout_us = received_us;
         }
-        let event_index = self.event_cache.intern_event(&mut history.events, observed);
+        self.announcement_cache.add_announcement(&mut history.announcements, announcement);
         let connection = &mut self.connections[index];
         connection.delivery_count += 1;
-        let delivery = Delivery { event_index, node: connection.node, received_us };
+        let delivery =
+            Delivery { position: event.cursor.position, room, hash, node: connection.node, received_us };
         self.deliveries.push((index as u32, delivery));
         self.counters.delivery_count += 1;
     }

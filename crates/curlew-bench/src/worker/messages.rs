@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::traffic::LoadStep;
 use crate::app::JobId;
 use crate::goodput::Goodput;
-use crate::history::{EventCache, History};
+use crate::history::{AnnouncementCache, History};
 use crate::latency::Latencies;
 use crate::measure::{LateSlots, merge_slots};
 
@@ -139,8 +139,8 @@ impl WorkerResults {
         }
     }
 
-    pub fn merge(&mut self, other: Self, event_cache: &mut EventCache) {
-        self.history.merge(other.history, event_cache);
+    pub fn merge(&mut self, other: Self, cache: &mut AnnouncementCache) {
+        self.history.merge(other.history, cache);
         self.read_latencies.merge(&other.read_latencies);
         self.failed_read_count += other.failed_read_count;
         other.failure_counts.iter().for_each(|(message, count)| self.count_failures(message, *count));

@@ -52,9 +52,8 @@ const MAX_SEARCH_BACKLOG_SHARE: f64 = 0.02;
 const MIN_SEARCH_BACKLOG_COUNT: f64 = 20.0;
 /// Leaves room for bursts when the history's size is estimated from the rates.
 const HISTORY_RESERVE_FACTOR: f64 = 1.25;
-/// Upper bounds of the workload's means.
+/// An upper bound of the workload's mean.
 const DELIVERIES_PER_WRITE: usize = 6;
-const EVENTS_PER_WRITE: usize = 2;
 /// The time between a worker's connections. Each pings at a fixed interval, so connections that opened
 /// together would ping together for the whole run.
 const CONNECTION_INTERVAL_US: u64 = 500;
@@ -351,7 +350,7 @@ impl Worker {
         let history = &mut self.clients.results.history;
         reserve_resident(&mut history.writes, write_count / worker_count);
         reserve_resident(&mut history.reads, read_count / worker_count);
-        reserve_resident(&mut history.events, delivery_count.min(write_count * EVENTS_PER_WRITE));
+        reserve_resident(&mut history.announcements, delivery_count.min(write_count));
         reserve_resident(&mut self.clients.deliveries, delivery_count);
     }
 
