@@ -77,7 +77,20 @@ Five local nodes of a release build without LTO, with data in RAM, on a shared 3
 
 The first run missed 5,000. The first guess, that the Python origins delayed each other, was wrong: separate processes changed nothing. One origin had 625 sockets, and 625 / 0.2 s is 3,125.
 
-Still unmeasured: `peak` with all 200,000 connections and 60 million rows, for which the script would have to start gateways; memory over minutes of a hanging origin; and the cost to an application that declares none of this.
+### With all 200,000 connections
+
+The script now starts 13 gateways. These runs are of 4e73db8c with thin LTO, at a raised priority on the same shared machine: `actions 5000 --stalling --rows 2000000 --duration-s S`. None had a violation or a failed call.
+
+| Seconds | Requests a second | Due time to origin, p50 / p99 | Late share | Write p99 | Leader |
+|--:|--:|--:|--:|--:|--:|
+| 20 | 5,000 | 12 / 27 ms | 0 | 12 ms | 2.0 cores, 1,931 MB |
+| 20 | 5,000 | 17 / 28 ms | 0 | 13 ms | 2.1 cores, 1,946 MB |
+| 60 | 4,999 | 20 / 45 ms | 0 | 19 ms | 1.9 cores, 2,218 MB |
+
+The runs had 2 million rows, not 60 million.
+
+**An application that declares none of this** was profiled with `perf record` over `peak --rows 500000 --tasks 100000 --connections 15000 --duration-s 15`. Of 28,788 samples in the server's binary,
+20 were in the code of actions, endpoints, presence, secrets or `rateLimit`, all in the gateway's presence reporter. That is 0.07%. Inlined code counts towards its caller, so the share is a lower bound.
 
 ## The default of `concurrencyPerOrigin`
 

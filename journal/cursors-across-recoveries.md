@@ -90,6 +90,19 @@ Only a clock, randomness or the operator can tell the two apart.
 History 1 is the usual one: under load a follower is always a round behind the commit index. History 2 needs a partition in which the lost side kept a majority.
 The keys at risk are only those of the survivor's last, unconfirmed batches.
 
+### An archive knows its recoveries
+
+A model reader followed the manual: a recovery under `backup --follow`, and then a restore to a point before it. Both new clusters gave out the key 4294967300. Counting restores cannot be right for an archive at all,
+because its timelines start in different blocks: a second restore that skips 2 blocks from block 1 meets a third that skips 3 from block 0.
+
+| Option | Verdict |
+|---|---|
+| Skip one block for each later timeline | Wrong, since a restore or a recovery can skip several |
+| Skip the sum of all earlier skips | Safe, but the skip doubles each time, and passes its 16 bits after 16 restores |
+| Read each timeline's block from one of its bases (chosen) | Exact. It downloads one small range file for each timeline, and changes no format. |
+
+A timeline without a readable base gives a warning. A single backup still knows only its own restores.
+
 ## Tests that changed
 
 Reproductions of earlier recovery bugs keep their checks. Their operator now passes `--lost`, readmits a returning member, and resolves two recoveries with `--from`.

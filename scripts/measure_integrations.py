@@ -33,6 +33,7 @@ KEY = b"measurement-key"
 ORIGIN_DELAY_S = 0.2
 SCHEDULE_INTERVAL_MS = 20
 CLIENTS_PER_GATEWAY = 16_000
+PEAK_CLIENT_COUNT = 200_000
 
 
 def encode_base64url(data: bytes) -> str:
@@ -149,8 +150,19 @@ async def measure_latency(cluster: Cluster) -> None:
     print_quantiles("from an action's due time to its origin", origin.delays_ms)
 
 
+def start_gateways(cluster: Cluster, client_count: int) -> list[str]:
+    """Returns the addresses of enough new gateways for `client_count` clients."""
+    addresses = find_free_addresses(1 + max(1, client_count // CLIENTS_PER_GATEWAY))
+    for index, address in enumerate(addresses):
+        flags = [f"--listen={address}", f"--nodes={','.join(cluster.addresses[NODE_COUNT:])}", "--gateway-threads=1"]
+        flags += [f"--secret-file={cluster.directory / 'secret'}"]
+        cluster.processes[NODE_COUNT + index] = subprocess.Popen([BINARY, "gateway", *flags], stderr=subprocess.DEVNULL)
+    time.sleep(2)
+    return addresses
+
+
 async def measure_actions(cluster: Cluster, rate: int, flags: list[str]) -> None:
-    urls = ",".join(f"http://{address}" for address in cluster.addresses[:NODE_COUNT])
+    urls = ",".join(f"http://{address}" for address in start_gateways(cluster, PEAK_CLIENT_COUNT))
     arguments = [f"--url={urls}", f"--secret-file={cluster.directory / 'secret'}", "--json"]
     arguments += [flag for flag in flags if flag != "--stalling"]
     bench = await asyncio.create_subprocess_exec(
@@ -228,12 +240,7 @@ def wait_for_online_count(admin: Admin, description: str, expected_count: int, s
 
 def measure_presence(cluster: Cluster, client_count: int) -> None:
     deploy_application(cluster, has_presence=True)
-    addresses = find_free_addresses(1 + max(1, client_count // CLIENTS_PER_GATEWAY))
-    for index, address in enumerate(addresses):
-        flags = [f"--listen={address}", f"--nodes={','.join(cluster.addresses[NODE_COUNT:])}", "--gateway-threads=1"]
-        flags += [f"--secret-file={cluster.directory / 'secret'}"]
-        cluster.processes[NODE_COUNT + index] = subprocess.Popen([BINARY, "gateway", *flags], stderr=subprocess.DEVNULL)
-    time.sleep(2)
+    addresses = start_gateways(cluster, client_count)
     leader_index = find_leader(Admin(cluster))
     admin, start_s = Admin(cluster, (leader_index + 1) % NODE_COUNT), time.time()
     connect_drivers(cluster, addresses, range(client_count))
