@@ -16,6 +16,7 @@ import { vault } from "./guards";
 import { version } from "./schema-version";
 
 export * from "./guards";
+export * from "./integrations";
 export * from "./jobs";
 export * from "./layouts";
 export * from "./market";

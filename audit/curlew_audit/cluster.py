@@ -17,6 +17,7 @@ from pathlib import Path
 import aiohttp
 
 from curlew_audit.history import Drain, Finding, History, JsonObject
+from curlew_audit.slow_syncs import SlowSyncs
 
 NODES = ["n1", "n2", "n3", "n4", "n5"]
 REPLICAS = ["r1", "r2"]
@@ -55,6 +56,8 @@ class Cluster:
         self.endpoints = [*self.members, GATEWAY]
         # If set, chooses at each start of a node whether it gets `--no-compile`.
         self.engine_generator: random.Random | None = None
+        self.slow_syncs: SlowSyncs | None = None
+        self.node_arguments: list[str] = []
         self.binary = binary
         self.directory = directory
         self.http = http
@@ -166,6 +169,7 @@ class Cluster:
                 peers = [f"{node}={self.get_peer_address(name, node)}" for node in self.peer_names[name]]
                 arguments += ["--peers", ",".join(peers)]
                 arguments += ["--log-retention", "1MiB", "--query-threads", "2", "--speculation-threads", "3"]
+                arguments += self.node_arguments
                 if self.engine_generator is not None and self.engine_generator.random() < 0.5:
                     arguments.append("--no-compile")
                     self.history.operation_counts["starts with --no-compile"] += 1
@@ -173,8 +177,11 @@ class Cluster:
             arguments += ["--secret-file", str(self.gateway_secret_file if name == GATEWAY else self.secret_file)]
             arguments += [f"--allow-origin={origin}" for origin in self.allowed_origins]
             self.history.process_starts.append((name, time.monotonic()))
+            environment = self.slow_syncs.build_environment(name) if self.slow_syncs else None
             with (self.directory / f"{name}.log").open("ab") as log:
-                self.processes[name] = subprocess.Popen([self.binary, *arguments], stdout=log, stderr=log)
+                self.processes[name] = subprocess.Popen(
+                    [self.binary, *arguments], stdout=log, stderr=log, env=environment
+                )
 
     def report_exited_processes(self) -> None:
         """Records and forgets each process that exited without a signal from the harness."""

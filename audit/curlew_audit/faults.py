@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import re
 import shutil
 import signal
 import time
@@ -22,6 +23,8 @@ Injection = Callable[[], Awaitable[None]]
 FLOODING_CALLER_COUNT = 700
 FLOOD_DURATION_S = 4
 TRANSFER_DURATION_S = 5
+ELECTION_TIMEOUT_S = 5
+FETCH_TIMEOUT_S = 10
 REPEATED_DEPLOY_COUNT = 3
 # The faults between two samples of the log.
 LOG_SAMPLE_PERIOD = 4
@@ -74,10 +77,13 @@ class FaultInjector:
             "restart_bare_majority": self.restart_bare_majority,
             "wipe_during_partitions": self.wipe_during_partitions,
             "remove_member_during_partitions": self.remove_member_during_partitions,
+            "transfer_during_slow_syncs": self.transfer_during_slow_syncs,
+            "stall_syncs_and_kill_leader": self.stall_syncs_and_kill_leader,
             "transfer_during_partitions": self.transfer_during_partitions,
             "block_random_links": self.block_random_links,
             "kill_successive_leaders": self.kill_successive_leaders,
             "lag_then_kill_leader": self.lag_then_kill_leader,
+            "interrupt_catch_up": self.interrupt_catch_up,
             "wipe_disks": partial(self.damage_disks, is_wipe=True),
             "corrupt_disks": partial(self.damage_disks, is_wipe=False),
             "restore_old_copies": partial(self.restore_old_copies, keep_inodes=False),
@@ -188,6 +194,32 @@ class FaultInjector:
     async def transfer_during_partitions(self) -> None:
         await asyncio.gather(self.block_random_links(), self.transfer_leadership())
 
+    async def transfer_during_slow_syncs(self) -> None:
+        assert self.cluster.slow_syncs is not None
+        with self.cluster.slow_syncs.delay_syncs(NODES, self.generator.choice([50, 200, 400])):
+            await self.transfer_leadership()
+
+    async def stall_syncs_and_kill_leader(self) -> None:
+        """Two of the four survivors stall once a successor leads. They answer its heartbeats, but it cannot commit."""
+        assert self.cluster.slow_syncs is not None
+        slow_syncs, leader = self.cluster.slow_syncs, await self.cluster.find_leader()
+        survivors = [name for name in NODES if name != leader]
+        # The slow syncs leave time between the election and its first commit.
+        with slow_syncs.delay_syncs(survivors, 200):
+            await self.sleep_between(0.5, 1)
+            # The leader can still commit and answer the entries that are being synced, and no survivor learns of that.
+            self.cluster.block_links((leader, name) for name in survivors)
+            await self.sleep_between(0.2, 0.25)
+            await self.cluster.stop_processes([leader])
+            deadline_s = time.monotonic() + ELECTION_TIMEOUT_S
+            while time.monotonic() < deadline_s:
+                successor = await self.cluster.find_leader()
+                if (await self.cluster.get_status(successor)).get("role") == "leader":
+                    break
+            stalled = self.generator.sample([name for name in survivors if name != successor], 2)
+            with slow_syncs.delay_syncs(stalled, 60_000):
+                await self.sleep_between(4, 5)
+
     async def deploy_repeatedly(self) -> None:
         """Changes the fields of app/layouts.ts while the leader changes and the gateway switches nodes."""
 
@@ -237,6 +269,23 @@ class FaultInjector:
             else:
                 await asyncio.to_thread(corrupt_files, directory, self.generator)
         await self.restart_then_kill_leader()
+
+    async def interrupt_catch_up(self) -> None:
+        """Wipes a node, and kills it or its source while the checkpoint arrives. A short log needs no checkpoint."""
+        [name] = await self.choose_nodes(1, with_leader=False)
+        await self.cluster.stop_processes([name])
+        await asyncio.to_thread(shutil.rmtree, self.cluster.get_data_directory(name))
+        log_path, deadline_s = self.cluster.directory / f"{name}.log", time.monotonic() + FETCH_TIMEOUT_S
+        with log_path.open(errors="replace") as log:
+            log.seek(log_path.stat().st_size)
+            self.cluster.start_stopped_processes()
+            while not (fetch := re.search(r"fetching a checkpoint source=(\w+)", log.read())):
+                if time.monotonic() > deadline_s:
+                    return
+                await self.sleep_between(0.002, 0.01)
+            await self.cluster.stop_processes([self.generator.choice([name, fetch[1], fetch[1]])])
+            self.cluster.history.operation_counts["interrupted catch-ups"] += "installing a" not in log.read()
+        await self.sleep_between(0, 7)
 
     async def restore_old_copies(self, keep_inodes: bool) -> None:
         names = await self.choose_minority()

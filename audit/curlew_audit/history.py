@@ -175,6 +175,17 @@ class MovableConnection:
 
 
 @dataclass
+class OriginRequest:
+    """An action's request, and the status and body of the origin's response. `status` is None if it sent none."""
+
+    order_id: str
+    nonce: str
+    idempotency_key: str
+    status: int | None
+    receipt: int
+
+
+@dataclass
 class Finding:
     """A broken promise. A deadline miss is a late answer; anything else is a violation."""
 
@@ -203,6 +214,11 @@ class History:
     # The runs that each job of app/jobs.ts must have, and those that it has in the end.
     expected_job_runs: dict[str, int] = field(default_factory=dict)
     job_runs: dict[str, int] = field(default_factory=dict)
+    origin_requests: list[OriginRequest] = field(default_factory=list)
+    # The final tables of app/integrations.ts.
+    orders: list[JsonObject] = field(default_factory=list)
+    presence_changes: list[JsonObject] = field(default_factory=list)
+    limited_times_ms: list[int] = field(default_factory=list)
     # The records of each subject in the samples of `curlew log`.
     logged_subjects: Counter[str] = field(default_factory=Counter)
     process_starts: list[tuple[str, float]] = field(default_factory=list)

@@ -59,6 +59,12 @@ PROMISES = {
     "heavy_tasks": "A slow, large or burst task commits once, and never after its replacement",
     "identity": "A call sees the identity of its connection's current token, however large",
     "field_names": "Rows, results, retries, tasks and events keep their field names across deploys",
+    "action_committed": "An action sends no request for an uncommitted, rejected or cancelled occurrence",
+    "action_key": "An occurrence's requests have one idempotency key, which no other occurrence has",
+    "action_once": "An action's handler commits exactly once",
+    "action_response": "The handler gets the origin's response, and isUncertain if an attempt went unanswered",
+    "presence": "onOnline and onOffline alternate for each subject",
+    "rate_limit": "No window has more calls than its rate limit, across gateways and failovers",
 }
 RETRY_CAUSES = ("expiry", "revocation", "deploy")
 MAX_PRINTED_FINDINGS = 3
@@ -124,6 +130,11 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
         "logged runs of jobs on workers": sum("runJob" in line and "run_time_ms" in line for line in logs.splitlines()),
         "large commits": sum(entry["args"].get("size", 0) >= LARGE_RECORD_BYTES for entry in history.journal),
         "slow commits": kinds["commitSlowly"],
+        "action requests": len(history.origin_requests),
+        "orders": len(history.orders),
+        "cancelled orders": sum(row["isCancelled"] for row in history.orders),
+        "uncertain responses": sum(each["isUncertain"] for row in history.orders for each in row["responses"]),
+        "presence changes": len(history.presence_changes),
         **history.operation_counts,
     }
 
@@ -163,6 +174,12 @@ def print_report(history: History, findings: list[Finding], output_directory: Pa
         "heavy_tasks": coverage["replaced jobs"] > 0 and coverage["logged runs of jobs on workers"] > 0,
         "identity": history.operation_counts["identity"] > 0,
         "field_names": history.operation_counts["values of earlier deploys"] > 0,
+        "action_committed": coverage["action requests"] > 0 and coverage["cancelled orders"] > 0,
+        "action_key": coverage["action requests"] > coverage["orders"] - coverage["cancelled orders"],
+        "action_once": coverage["orders"] > 0,
+        "action_response": coverage["uncertain responses"] > 0,
+        "presence": any(not row["isOnline"] for row in history.presence_changes),
+        "rate_limit": history.operation_counts["rate_limited calls"] > 0,
     }
     print_verdicts(PROMISES, findings, is_exercised)
 

@@ -3,11 +3,12 @@
 import asyncio
 import random
 import time
+from collections.abc import Coroutine
 from pathlib import Path
 
 import aiohttp
 
-from curlew_audit import guard_clients
+from curlew_audit import guard_clients, integrations
 from curlew_audit.callers import SessionCaller, run_http_caller, run_pinned_caller, settle_operation
 from curlew_audit.client import BACKOFF_S, Client, create_client
 from curlew_audit.cluster import RECOVERY_TIMEOUT_S, REPLICAS, Cluster, ClusterError
@@ -21,11 +22,14 @@ from curlew_audit.market_clients import BurstCaller, MarketListener
 from curlew_audit.movers import MovingListener
 from curlew_audit.operations import Operator, export_table
 from curlew_audit.revocations import run_revocations
+from curlew_audit.slow_syncs import SlowSyncs
 
 HTTP_CALLER_COUNT = 16
 SESSION_COUNT = 4
 BURST_SESSION_COUNT = 3
 IDENTITY_CALLER_COUNT = 4
+ORDER_CALLER_COUNT = 3
+PRESENT_CLIENT_COUNT = 3
 # Longer than any hold of app/market.ts lasts.
 HOLD_TIMEOUT_S = 3
 WARM_UP_S = 3
@@ -64,6 +68,17 @@ async def estimate_speculations(cluster: Cluster) -> None:
     await asyncio.sleep(WARM_UP_S)
     count = await cluster.count_records_without_execution(leader) - first_count
     cluster.history.operation_counts["speculations in the warm-up"] = count
+
+
+async def create_integration_callers(cluster: Cluster, seed: int) -> list[Coroutine[None, None, None]]:
+    ordering = [await create_client(cluster, seed, f"orders{index}") for index in range(ORDER_CALLER_COUNT)]
+    present = [await create_client(cluster, seed, f"driver{index}", "driver") for index in range(PRESENT_CLIENT_COUNT)]
+    limited = await create_client(cluster, seed, "limited")
+    return [
+        *map(integrations.run_order_caller, ordering),
+        *map(integrations.run_present_client, present),
+        integrations.run_limited_caller(limited),
+    ]
 
 
 async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
@@ -129,6 +144,8 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         caller_tasks = [group.create_task(caller) for caller in callers]
         try:
             await estimate_speculations(cluster)
+            # An action's claims are records without an execution, which that estimate would count.
+            caller_tasks += map(group.create_task, await create_integration_callers(cluster, seed))
             await FaultInjector(cluster, operator, seed).run_schedule(duration_s)
         except ClusterError as error:
             history.live_findings.append(Finding("recovery", f"after {history.faults[-1].name}: {error}"))
@@ -153,6 +170,7 @@ async def run_workload(cluster: Cluster, seed: int, duration_s: float) -> None:
         history.job_runs = {row["id"]: row["count"] for row in await export_table(cluster, "jobRuns")}
         await operator.export_items()
         await operator.check_imported_rows()
+    await integrations.export_integration_tables(cluster)
 
 
 async def record_history(binary: Path, directory: Path, seed: int, duration_s: float, history: History) -> None:
@@ -160,8 +178,11 @@ async def record_history(binary: Path, directory: Path, seed: int, duration_s: f
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
         cluster = Cluster(binary, directory, http, history, has_gateway_credential=seed % 2 == 0, replicas=REPLICAS)
         cluster.engine_generator = random.Random(f"{seed}:engines")
+        cluster.slow_syncs = SlowSyncs(directory)
+        cluster.node_arguments = ["--allow-egress", f"{cluster.host}/32"]
         try:
             await cluster.create()
-            await run_workload(cluster, seed, duration_s)
+            async with integrations.serve_origin(cluster, seed):
+                await run_workload(cluster, seed, duration_s)
         finally:
             cluster.close()

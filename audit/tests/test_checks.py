@@ -5,6 +5,7 @@ from copy import deepcopy
 from dataclasses import replace
 
 import pytest
+from test_integration_checks import VIOLATIONS as INTEGRATION_VIOLATIONS
 
 from curlew_audit.checks import check_history
 from curlew_audit.history import (
@@ -348,4 +349,5 @@ def test_planted_violation_is_found(promise: str, plant_violation: Callable[[His
 def test_every_promise_has_a_planted_violation() -> None:
     checked_during_the_run = {"equal_replicas", "recovery", "no_crash", "failed_deploy", "import"}
     checked_during_the_run |= {"balance", "hot_room", "identity", "field_names"}
-    assert {promise for promise, _ in PLANTED_VIOLATIONS} | checked_during_the_run == PROMISES.keys()
+    violations = [*PLANTED_VIOLATIONS, *INTEGRATION_VIOLATIONS]
+    assert {promise for promise, _ in violations} | checked_during_the_run == PROMISES.keys()

@@ -1,6 +1,17 @@
 """Pure checks of a recorded history. Each yields the findings for the promises in report.py."""
 
-from curlew_audit.checks import availability, calls, events, guards, journal, market, moves, order, revocations
+from curlew_audit.checks import (
+    availability,
+    calls,
+    events,
+    guards,
+    integrations,
+    journal,
+    market,
+    moves,
+    order,
+    revocations,
+)
 from curlew_audit.history import Finding, History
 from curlew_audit.model import replay_journal
 
@@ -28,4 +39,5 @@ def check_history(history: History) -> list[Finding]:
         *revocations.check_revocations(history),
         *guards.check_guards(history),
         *moves.check_moves(history),
+        *integrations.check_integrations(history),
     ]

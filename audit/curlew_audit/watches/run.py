@@ -15,6 +15,7 @@ from curlew_audit.cluster import ENDPOINTS, GATEWAY, PACKAGE_PARENT, RECOVERY_TI
 from curlew_audit.faults import FaultInjector, Injection
 from curlew_audit.history import Fault
 from curlew_audit.operations import Operator
+from curlew_audit.slow_syncs import SlowSyncs
 from curlew_audit.watches import clients
 from curlew_audit.watches.record import Deploy, WatchHistory
 
@@ -71,6 +72,9 @@ class WatchFaultInjector(FaultInjector):
             "block_leader_outbound": partial(self.block_one_way, is_outbound=True),
             "block_random_links": self.block_random_links,
             "lag_then_kill_leader": self.lag_then_kill_leader,
+            "stall_syncs_and_kill_leader": self.stall_syncs_and_kill_leader,
+            "transfer_during_slow_syncs": self.transfer_during_slow_syncs,
+            "transfer_leadership": self.transfer_leadership,
             "wipe_disks": partial(self.damage_disks, is_wipe=True),
             "restore_old_copies": partial(self.restore_old_copies, keep_inodes=False),
             "remove_and_add_member": self.remove_and_add_member,
@@ -139,6 +143,8 @@ async def run_workload(cluster: Cluster, history: WatchHistory, seed: int, durat
 async def record_history(binary: Path, directory: Path, seed: int, duration_s: float, history: WatchHistory) -> None:
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
         cluster = WatchCluster(binary, directory, http, history, has_gateway_credential=seed % 2 == 0)
+        cluster.engine_generator = random.Random(f"{seed}:engines")
+        cluster.slow_syncs = SlowSyncs(directory)
         try:
             await cluster.create()
             await run_workload(cluster, history, seed, duration_s)
