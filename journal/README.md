@@ -184,6 +184,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [Audit of sealing recovery and client persistence](recovery-and-persistence-audit.md)
 - [The independent test of live queries](live-queries-audit.md)
 - [Audit of the rewritten engine](rewritten-engine-audit.md)
+- [Audit of release 0.4.0](final-audit.md)
 - [A review of the seams between crates](code-review.md)
 - [Second reading of the second design's unsafe code](second-reading.md)
 - [A second reading of the changed tests](changed-tests.md)
