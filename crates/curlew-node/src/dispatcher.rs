@@ -11,11 +11,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use curlew_gateway::Metrics;
-use curlew_protocol::link::LinkResponse;
 use curlew_replica::{
-    Applier, CheckpointerInput, CommittedLogInput, Driver, ExecutorInput, InspectorInput, IntegrationsInput,
-    LinkId, LinkReceiver, LogMaintainerInput, LogWriter, Now, Outbox, Output, Router, RouterInput,
-    SpeculationJob, SubscriptionsInput,
+    Applier, CheckpointerInput, CommittedLogInput, Delivery, Driver, ExecutorInput, InspectorInput,
+    IntegrationsInput, LinkId, LinkReceiver, LogMaintainerInput, LogWriter, Now, Outbox, Output, Router,
+    SpeculationJob, SubscriptionsInput, dispatch_outputs,
 };
 use curlew_script::Compiler;
 use curlew_types::NodeName;
@@ -215,50 +214,45 @@ impl Dispatcher {
 
     /// Delivers an input that comes from outside the replica.
     pub fn deliver_input(&self, input: Output) -> PendingSteps {
-        let mut pending = PendingSteps::default();
-        self.deliver_output(input, &mut pending);
-        pending
+        self.deliver_all([input])
     }
 
-    /// Delivers a machine's outputs. Each link gets its responses as one batch.
+    /// Delivers a machine's outputs.
     pub fn deliver_outputs(&self, outbox: &mut Outbox) -> PendingSteps {
+        self.deliver_all(outbox.drain())
+    }
+
+    fn deliver_all(&self, outputs: impl IntoIterator<Item = Output>) -> PendingSteps {
         let mut pending = PendingSteps::default();
-        let mut batches: Vec<(LinkId, Vec<LinkResponse>)> = Vec::new();
-        for output in outbox.drain() {
-            let Some((link, response)) = self.deliver_output(output, &mut pending) else { continue };
-            match batches.iter_mut().rfind(|(id, _)| *id == link) {
-                Some((_, responses)) => responses.push(response),
-                None => batches.push((link, vec![response])),
+        dispatch_outputs(outputs, |delivery| match delivery {
+            Delivery::Output(output) => _ = self.deliver_output(output, &mut pending),
+            Delivery::DeferredRouterInput(input) => self.router.mailbox.send(input),
+            Delivery::QueryBlame(id) => {
+                self.receiver.get_query_queue().add_blame(self.read_clocks().monotonic, id)
             }
-        }
-        for (link, responses) in batches {
-            if let Some(ends) = self.links.read().get(&link) {
-                ends.sink.deliver(responses);
+            Delivery::LinkResponses(link, responses) => {
+                if let Some(ends) = self.links.read().get(&link) {
+                    ends.sink.deliver(responses);
+                }
             }
-        }
+        });
         pending
     }
 
-    /// Delivers `output`, or returns it if it is for a link.
-    fn deliver_output(&self, output: Output, pending: &mut PendingSteps) -> Option<(LinkId, LinkResponse)> {
+    /// Returns `None` if the link has closed, or the transport or the egress has not started.
+    fn deliver_output(&self, output: Output, pending: &mut PendingSteps) -> Option<()> {
         let mailboxes = &self.mailboxes;
         match output {
-            Output::Link(link, response) => return Some((link, response)),
+            Output::Link(..) => unreachable!("link responses are delivered in batches"),
             Output::Router(input) => {
-                // The router needs executed calls only once their records are applied, which wakes it.
-                pending.router |= !matches!(input, RouterInput::Executed(_));
                 self.router.mailbox.send(input);
+                pending.router = true;
             }
             Output::Executor(input) => {
                 match &input {
                     // Only a busy node's links send in batches.
                     ExecutorInput::SetBatchInterval(_) => self.heap_reserve.request_memory(),
                     ExecutorInput::SetPermit(Some(_)) => self.heap_reserve.release_memory(),
-                    // The id does not say which kind of work it names.
-                    ExecutorInput::Blame(id) => {
-                        self.receiver.get_query_queue().add_blame(self.read_clocks().monotonic, *id);
-                        mailboxes.inspector.send(InspectorInput::Blame(*id));
-                    }
                     _ => {}
                 }
                 mailboxes.executor.send(input);
@@ -315,6 +309,6 @@ impl Dispatcher {
                 }
             }
         }
-        None
+        Some(())
     }
 }

@@ -12,7 +12,7 @@
 //! A query goes from any node's receiver to a [`QueryWorker`]. [`Subscriptions`] keeps a watched query current, on
 //! the [`WatchWorker`]s. The [`Checkpointer`], the [`CommittedLog`] and the [`Inspector`] do the slow work.
 //! A node runs the machines on threads, and the simulator interleaves them on one.
-//! Either host must queue a machine's outputs in their order before it runs that machine again.
+//! Either host must carry out what [`dispatch_outputs`] makes of a machine's outputs before it runs that machine again.
 
 mod applier;
 mod boot;
@@ -22,6 +22,7 @@ mod checkpointer;
 mod cluster_clock;
 mod committed_log;
 mod config;
+mod dispatch;
 mod driver;
 mod executor;
 mod export;
@@ -54,6 +55,7 @@ pub use checkpointer::{BackupReplay, Checkpointer, CheckpointerInput};
 pub use cluster_clock::ClockOffset;
 pub use committed_log::{CommittedLog, CommittedLogInput};
 pub use config::{LOG_MEMORY_BYTES, ReplicaConfig};
+pub use dispatch::{Delivery, dispatch_outputs};
 pub use driver::{AdminOperation, Driver, DriverInput};
 pub use executor::{
     BLAME_RETENTION, Executor, ExecutorInput, LogGate, Permit, SlowResult, SpeculationConfig,

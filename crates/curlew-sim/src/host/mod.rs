@@ -229,7 +229,7 @@ impl World {
         process.is_shutting_down = true;
         let process_id = process.id;
         let was_leader = self.find_leader() == Some(host);
-        self.deliver_output(host, Output::Router(RouterInput::BeginShutdown));
+        self.deliver_input(host, Output::Router(RouterInput::BeginShutdown));
         self.continue_shutdown(host, process_id, self.now + SHUTDOWN_STEP_TIMEOUT, was_leader);
     }
 

@@ -101,14 +101,6 @@ impl World {
             Output::Router(RouterInput::Consensus(_)) | Output::Executor(ExecutorInput::SetPermit(None)) => {
                 self.observe_status(host)
             }
-            Output::Link(_, LinkResponse::Status(status)) => {
-                (observations.is_ready, observations.is_serving) =
-                    (status.node.ready, status.unavailable.is_none());
-            }
-            Output::Link(_, LinkResponse::Redirect { .. }) => coverage.record(Path::CallRedirected),
-            Output::Link(_, LinkResponse::Reply { queue_delay_us: 1.., .. }) => {
-                coverage.record(Path::QueueDelayReported)
-            }
             Output::Executor(ExecutorInput::SetPermit(Some(_))) => {
                 let term = observations.status.as_ref().map(|status| status.term);
                 let previous_term = std::mem::replace(&mut observations.last_permit_term, term);
@@ -142,6 +134,22 @@ impl World {
             }
             Output::Checkpointer(CheckpointerInput::KeepFiles(_)) => {
                 self.reach_recovery_step(host, RecoveryStep::KeepingFiles)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn observe_response(&mut self, host: HostId, response: &LinkResponse) {
+        let observations =
+            &mut self.servers[host].get_replica_mut().expect("the node is running").observations;
+        match response {
+            LinkResponse::Status(status) => {
+                (observations.is_ready, observations.is_serving) =
+                    (status.node.ready, status.unavailable.is_none());
+            }
+            LinkResponse::Redirect { .. } => self.checker.coverage.record(Path::CallRedirected),
+            LinkResponse::Reply { queue_delay_us: 1.., .. } => {
+                self.checker.coverage.record(Path::QueueDelayReported)
             }
             _ => {}
         }

@@ -45,7 +45,7 @@ impl World {
             ),
         };
         self.schedule_after(delay, move |world| {
-            world.deliver_output(host, Output::Integrations(IntegrationsInput::AttemptEnded(claim, outcome)));
+            world.deliver_input(host, Output::Integrations(IntegrationsInput::AttemptEnded(claim, outcome)));
         });
     }
 }

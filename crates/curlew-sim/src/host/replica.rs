@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
-    Applier, Checkpointer, ClockOffset, CommittedLog, Driver, Executor, ExecutorInput, Inspector,
+    Applier, Checkpointer, ClockOffset, CommittedLog, Delivery, Driver, Executor, ExecutorInput, Inspector,
     Integrations, LinkId, LinkReceiver, LogMaintainer, LogWriter, MIN_WATCH_WORKER_COUNT, Now, Outbox,
-    Output, PeerMessage, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker, StateMachine,
-    Subscriptions, WatchQueue, WatchWorker, WorkId, boot_from_disk,
+    Output, PeerMessage, QueryQueue, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker,
+    StateMachine, Subscriptions, WatchQueue, WatchWorker, WorkId, boot_from_disk, dispatch_outputs,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -78,6 +78,7 @@ pub(crate) struct Replica {
     integrations: Slot<Integrations>,
     watch_workers: [Slot<WatchWorker>; 2],
     config: ReplicaConfig,
+    queries: QueryQueue,
     outbox: Outbox,
     /// The last clock that the executor has taken, and what it showed at the executor's last step.
     executor_clock: Option<ClockOffset>,
@@ -210,6 +211,7 @@ impl World {
             committed_log: Slot::new(Some(CommittedLog::new(&config))),
             checkpointer: Slot::new(None),
             inspector: Slot::new(Some(Inspector::new(run_serially, get_interpreter()))),
+            queries,
             outbox: Outbox::new(config.name.clone()),
             executor_clock: None,
             executor_time_ms: 0,
@@ -243,7 +245,7 @@ impl World {
         replica.checkpointer.machine = Some(machines.checkpointer);
         let outputs: Vec<_> = replica.outbox.drain().collect();
         self.observe_boot(host, &applied);
-        outputs.into_iter().for_each(|output| self.deliver_output(host, output));
+        dispatch_outputs(outputs, |delivery| self.run_delivery(host, delivery));
         for kind in [ThreadKind::Driver, ThreadKind::LogWriter, ThreadKind::Applier, ThreadKind::Checkpointer]
         {
             self.wake_thread(host, kind);
@@ -317,12 +319,13 @@ impl World {
         }
         let process = self.servers[host].process.as_mut().expect("the process is running");
         let outbox = &mut process.replica.as_mut().expect("only a node has machines").outbox;
-        process.threads[kind as usize].outputs.extend(outbox.drain());
+        let deliveries = &mut process.threads[kind as usize].deliveries;
+        dispatch_outputs(outbox.drain(), |delivery| deliveries.push_back(delivery));
 
         if ThreadKind::DISK.contains(&kind) && self.servers[host].disk.has_failed() {
             return self.restart_soon(host, Exit::PowerLoss);
         }
-        self.dispatch_outputs(host, kind);
+        self.run_deliveries(host, kind);
         if let Some(wake_at) = wake_at {
             self.set_timer(host, kind, wake_at);
         }
@@ -345,11 +348,35 @@ impl World {
         }
     }
 
-    /// Does what `output` asks for, if the node is running.
-    pub(super) fn deliver_output(&mut self, host: HostId, output: Output) {
+    /// Delivers an input that comes from outside the replica, if the node is running.
+    pub(super) fn deliver_input(&mut self, host: HostId, input: Output) {
+        dispatch_outputs([input], |delivery| self.run_delivery(host, delivery));
+    }
+
+    /// Does what `delivery` asks for, if the node is running.
+    pub(super) fn run_delivery(&mut self, host: HostId, delivery: Delivery) {
         if self.servers[host].get_replica().is_none() {
             return;
         }
+        let now = self.read_clocks(host).monotonic;
+        let replica = self.servers[host].get_replica_mut().expect("the node is running");
+        match delivery {
+            Delivery::Output(output) => self.deliver_output(host, output),
+            Delivery::DeferredRouterInput(input) => replica.router.inbox.push_back(input),
+            Delivery::QueryBlame(id) => replica.queries.add_blame(now, id),
+            Delivery::LinkResponses(link, responses) => {
+                let address = replica.links.get(&link).copied();
+                for response in responses {
+                    self.observe_response(host, &response);
+                    if let Some(address) = address {
+                        self.send_link_response(host, link, address, response);
+                    }
+                }
+            }
+        }
+    }
+
+    fn deliver_output(&mut self, host: HostId, output: Output) {
         self.observe_output(host, &output);
         let replica = self.servers[host].get_replica_mut().expect("the node is running");
         macro_rules! enqueue {
@@ -397,11 +424,7 @@ impl World {
                     self.send_peer_message(host, peer, &message);
                 }
             }
-            Output::Link(link, response) => {
-                if let Some(&address) = replica.links.get(&link) {
-                    self.send_link_response(host, link, address, response);
-                }
-            }
+            Output::Link(..) => unreachable!("link responses are delivered in batches"),
             Output::RelayLink(link, address) => self.relay_link(host, link, parse_host(&address)),
             Output::SetPeers(peers) => replica.peers = peers.keys().map(|name| parse_host(name)).collect(),
             Output::ReadyToExit => replica.observations.is_ready_to_exit = true,
@@ -437,7 +460,7 @@ impl World {
 
     pub(super) fn deliver_from_peer(&mut self, host: HostId, output: Output) {
         if self.servers[host].get_replica().is_some_and(Replica::is_booted) {
-            self.deliver_output(host, output);
+            self.deliver_input(host, output);
         }
     }
 

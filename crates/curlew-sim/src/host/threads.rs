@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use curlew_replica::Output;
+use curlew_replica::Delivery;
 use rand::Rng;
 
 use super::Process;
@@ -64,8 +64,8 @@ pub(super) struct Thread {
     timer_at: Option<Duration>,
     stalled_until: Duration,
     slow_until: Duration,
-    /// What it has yet to dispatch. It takes no input before it has.
-    pub outputs: VecDeque<Output>,
+    /// What it has yet to deliver. It takes no input before it has.
+    pub deliveries: VecDeque<Delivery>,
 }
 
 impl Process {
@@ -176,23 +176,25 @@ impl World {
             self.wake_thread_after(host, kind, delay);
         } else if kind == ThreadKind::Gateway {
             self.step_gateway(host);
-        } else if !thread.outputs.is_empty() {
-            self.dispatch_outputs(host, kind);
+        } else if !thread.deliveries.is_empty() {
+            self.run_deliveries(host, kind);
             self.wake_thread(host, kind);
         } else {
             self.step_machine(host, kind);
         }
     }
 
-    /// Dispatches the thread's outputs in their order. It may be preempted before any of them.
-    pub(super) fn dispatch_outputs(&mut self, host: HostId, kind: ThreadKind) {
-        while let Some(output) = self.get_thread(host, kind).and_then(|thread| thread.outputs.pop_front()) {
+    /// Runs the thread's deliveries in their order. It may be preempted before any of them.
+    pub(super) fn run_deliveries(&mut self, host: HostId, kind: ThreadKind) {
+        while let Some(delivery) =
+            self.get_thread(host, kind).and_then(|thread| thread.deliveries.pop_front())
+        {
             if self.random.random_bool(self.config.preemption_probability / 4.0) {
-                self.get_thread(host, kind).expect("the process is running").outputs.push_front(output);
+                self.get_thread(host, kind).expect("the process is running").deliveries.push_front(delivery);
                 let delay = self.random.draw_micros(5, 5000);
                 return self.wake_thread_after(host, kind, delay);
             }
-            self.deliver_output(host, output);
+            self.run_delivery(host, delivery);
         }
     }
 }
