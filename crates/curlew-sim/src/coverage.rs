@@ -161,6 +161,7 @@ define_kinds! {
         TokenExpired,
         RejectedCall,
         BlamedWorkFailed,
+        BlamedWatchFailed,
         SpeculationCommitted,
         SpeculationRepeated,
         UniqueIndexViolation,

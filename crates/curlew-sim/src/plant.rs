@@ -99,9 +99,13 @@ pub fn plant_bugs(
     ensure!(!is_workspace, "--scratch-directory must not be the workspace itself");
     let mut is_each_caught = true;
     for bug in BUGS.iter().filter(|bug| names.is_empty() || names.iter().any(|name| name == bug.name)) {
-        let failure = run_with_bug(bug, &scratch_directory, seed_count, thread_count).context(bug.name)?;
-        is_each_caught &= failure.is_some();
-        println!("{}: {:.200}", bug.name, failure.unwrap_or_else(|| format!("MISSED by {seed_count} seeds")));
+        let result = run_with_bug(bug, &scratch_directory, seed_count, thread_count);
+        is_each_caught &= matches!(result, Ok(Some(_)));
+        match result {
+            Ok(Some(failure)) => println!("{}: {failure:.200}", bug.name),
+            Ok(None) => println!("{}: MISSED by {seed_count} seeds", bug.name),
+            Err(error) => println!("{}: ERROR: {error:#}", bug.name),
+        }
     }
     Ok(is_each_caught)
 }

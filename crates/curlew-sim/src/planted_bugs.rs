@@ -244,7 +244,7 @@ pub const BUGS: &[Bug] = &[
         edits: &[(
             "curlew-state/src/transaction/tasks.rs",
             "record_task_write(overlay, occurrence.key.clone(), next);",
-            "write_task(&mut overlay.store, &occurrence.key, next.as_ref());",
+            "crate::tasks::write_task(&mut overlay.store, &occurrence.key, next.as_ref());",
         )],
     },
     Bug {

@@ -71,6 +71,10 @@ pub(crate) struct Checker {
     pub may_change_epoch: bool,
     /// Whether members or their disks were lost, so that a new epoch may lack records that only they held.
     pub is_loss_accepted: bool,
+    /// The crashes inside a query or an access function.
+    pub query_crash_count: usize,
+    /// The watched queries, with their keys, that have failed because of one.
+    blamed_queries: Vec<(WatchedQuery, usize)>,
     /// The end of the record that committed last.
     pub newest_cursor: Option<Cursor>,
     /// The empty history, then one for each epoch and for each branch that a forced recovery made.
@@ -96,6 +100,8 @@ impl Checker {
             coverage: Coverage::default(),
             may_change_epoch: false,
             is_loss_accepted: false,
+            query_crash_count: 0,
+            blamed_queries: Vec::new(),
             newest_cursor: None,
             histories: vec![History::new(
                 config.speculation.is_some_and(|config| config.max_slow_trial_count == 0),

@@ -19,6 +19,11 @@ const MAX_TIME_AGE_MS: u64 = 1_200;
 /// A query's value, or the code of its error.
 pub(crate) type WatchResult = Result<Value, String>;
 
+/// The application's queries have no bug, so only a blame fails them with this code.
+fn is_crash_error(result: &WatchResult) -> bool {
+    result.as_ref().is_err_and(|code| code == SystemCode::ProcedureFailed.as_str())
+}
+
 pub(crate) struct WatchCheck {
     call: WatchedCall,
     /// What its next result must include.
@@ -33,6 +38,20 @@ pub(crate) struct WatchCheck {
 }
 
 impl Checker {
+    /// Checks that a crash explains the `procedure_failed` of `call`. Each crash in a query blames one query and key.
+    fn check_blame(&mut self, call: WatchedCall) {
+        if !self.blamed_queries.contains(&(call.query, call.key)) {
+            self.blamed_queries.push((call.query, call.key));
+        }
+        assert!(
+            self.blamed_queries.len() <= self.query_crash_count,
+            "{:?} failed, but nodes crashed in only {} queries",
+            self.blamed_queries,
+            self.query_crash_count
+        );
+        self.coverage.record(Path::BlamedWatchFailed);
+    }
+
     fn get_rows(&self, cursor: Cursor) -> &Rows {
         &self.get_history(cursor.epoch).get_record(cursor.position.seq).rows
     }
@@ -73,6 +92,9 @@ impl WatchCheck {
         cursor: Cursor,
         now_ms: u64,
     ) {
+        if is_crash_error(&result) {
+            checker.check_blame(self.call);
+        }
         let time = result.as_mut().ok().and_then(|value| value.get_mut("timeMs"));
         self.time_ms = time.map(|time| time.take().as_u64().expect("timeMs is an integer"));
         assert!(
@@ -121,11 +143,16 @@ impl WatchCheck {
     }
 
     fn matches_rows(&self, rows: &Rows) -> bool {
-        self.result == Some(self.call.predict_result(rows).map_err(str::to_owned))
+        self.result.as_ref().is_some_and(is_crash_error)
+            || self.result == Some(self.call.predict_result(rows).map_err(str::to_owned))
     }
 
     /// Checks that a state from the watch's floor on refuses it with `code`.
     pub fn check_refusal(&self, checker: &mut Checker, code: &str) {
+        if code == SystemCode::ProcedureFailed.as_str() && self.call.query == WatchedQuery::GetGuardedCount {
+            // Its access function is blamed.
+            return checker.check_blame(self.call);
+        }
         let is_refusing =
             |rows: &Rows| self.call.predict_refusal(rows).is_some_and(|found| found.as_str() == code);
         let is_justified = checker.epochs.keys().any(|&epoch| {

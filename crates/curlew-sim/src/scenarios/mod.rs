@@ -68,6 +68,13 @@ const SEED_COUNT: u64 = 10;
 /// The index of the scenario's HTTP client. The operator has the first.
 const CLIENT: usize = 1;
 
+/// Returns the number of seeds of each scenario. A higher `CURLEW_SCENARIO_SEEDS` finds the scenarios that an unrelated
+/// change can break, by giving their seeds another course.
+fn read_seed_count() -> u64 {
+    std::env::var("CURLEW_SCENARIO_SEEDS")
+        .map_or(SEED_COUNT, |count| count.parse().expect("CURLEW_SCENARIO_SEEDS is an integer"))
+}
+
 fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
@@ -105,7 +112,7 @@ fn run_from_empty(member_count: usize, script: impl Fn(&mut World) + Send) {
 /// Does the same with the settings that `create_config` returns for each seed.
 fn run_worlds(create_config: impl Fn(u64) -> Config + Send, script: impl Fn(&mut World) + Send) {
     let run_seeds = move || {
-        for seed in 0..SEED_COUNT {
+        for seed in 0..read_seed_count() {
             println!("seed {seed}");
             let mut world = World::new(create_config(seed), seed, true);
             script(&mut world);
