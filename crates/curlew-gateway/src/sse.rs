@@ -19,7 +19,6 @@ use serde_json::json;
 
 use crate::core::DisconnectReason;
 use crate::response;
-use crate::wire::Format;
 
 /// The delays before `EventSource` reconnects, and before a retry after `overloaded`. The spread keeps clients from returning together.
 pub(crate) const RETRY_RANGE_MS: Range<u32> = 250..2000;
@@ -144,7 +143,7 @@ pub(crate) fn write_refusal(error: CallError, is_admin: bool, output: &mut Vec<u
 pub(crate) fn create_retry_response(reason: DisconnectReason, retry_ms: u32) -> Response<Bytes> {
     let mut body = Vec::new();
     write_retry(retry_ms, &mut body);
-    Format::EventStream.encode_frame(&reason.to_frame(), &mut body);
+    write_frame(&reason.to_frame(), &mut body).expect("a disconnect reason is representable in JSON");
     let mut response = response::create_json_response(StatusCode::OK, body);
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(CONTENT_TYPE));
     response

@@ -14,7 +14,7 @@ use curlew_replica::{BLAME_RETENTION, ExecutorInput, Output, PeerMessage, WorkId
 use curlew_storage::NODE_FILE_PREFIX;
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::spawn_thread;
+use crate::spawn::spawn_thread;
 
 /// How long the process outlives the crash. The crashed thread may hold a lock that the report needs.
 const REPORT_DURATION: Duration = Duration::from_millis(250);

@@ -22,8 +22,8 @@ use parking_lot::RwLock;
 
 use crate::egress::Egress;
 use crate::heap_reserve::HeapReserve;
+use crate::link_ends::LinkEnds;
 use crate::link_poller::LinkPoller;
-use crate::links::LinkEnds;
 use crate::mailbox::Mailbox;
 use crate::metrics::NodeMetrics;
 use crate::shared_machine::SharedMachine;
@@ -73,7 +73,7 @@ pub(crate) struct Mailboxes {
     pub committed_log: Mailbox<CommittedLogInput>,
     pub checkpointer: Mailbox<CheckpointerInput>,
     pub inspector: Mailbox<InspectorInput>,
-    pub integrations: Mailbox<IntegrationsInput>,
+    pub integrations: Arc<Mailbox<IntegrationsInput>>,
     pub process: Mailbox<ProcessEvent>,
 }
 

@@ -10,7 +10,7 @@ use curlew_types::http::AttemptOutcome;
 use prometheus::{HistogramVec, IntCounterVec};
 use rustix::process::{Resource, getrlimit};
 
-use crate::dispatcher::Dispatcher;
+use crate::mailbox::Mailbox;
 use crate::options::count_cores;
 
 /// Actions get the limit on open files divided by this. With a limit of 20,000, one origin then gets 1,250 sockets, of
@@ -21,13 +21,17 @@ const MAX_SOCKET_COUNT: u64 = 1 << 17;
 pub(crate) struct Egress {
     config: EgressConfig,
     client: OnceLock<EgressClient>,
-    dispatcher: Arc<Dispatcher>,
+    outcomes: Arc<Mailbox<IntegrationsInput>>,
     attempts: IntCounterVec,
     durations: HistogramVec,
 }
 
 impl Egress {
-    pub fn new(allowed_networks: &[IpNet], metrics: &Metrics, dispatcher: &Arc<Dispatcher>) -> Self {
+    pub fn new(
+        allowed_networks: &[IpNet],
+        metrics: &Metrics,
+        outcomes: Arc<Mailbox<IntegrationsInput>>,
+    ) -> Self {
         let file_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let config = EgressConfig {
             guard: AddressGuard::new(allowed_networks.to_vec()),
@@ -45,17 +49,17 @@ impl Egress {
             "action",
             "The time of each of those requests.",
         );
-        Self { config, client: OnceLock::new(), dispatcher: Arc::clone(dispatcher), attempts, durations }
+        Self { config, client: OnceLock::new(), outcomes, attempts, durations }
     }
 
     /// Only the thread of the integrations machine calls it.
     pub fn send_attempt(&self, OutboundAttempt { claim, action, request, timeout }: OutboundAttempt) {
-        let (dispatcher, attempts) = (Arc::clone(&self.dispatcher), self.attempts.clone());
+        let (outcomes, attempts) = (Arc::clone(&self.outcomes), self.attempts.clone());
         let (duration, started_at) = (self.durations.with_label_values(&[&*action]), Instant::now());
         let handle_outcome = move |outcome| {
             attempts.with_label_values(&[&*action, classify_outcome(&outcome)]).inc();
             duration.observe(started_at.elapsed().as_secs_f64());
-            dispatcher.mailboxes.integrations.send(IntegrationsInput::AttemptEnded(claim, outcome));
+            outcomes.send(IntegrationsInput::AttemptEnded(claim, outcome));
         };
         let start_client =
             || EgressClient::start(self.config.clone()).map(|client| self.client.get_or_init(|| client));

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use ring::hmac;
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::spawn_thread;
+use crate::spawn::spawn_thread;
 use crate::{NodeError, NodeOptions};
 
 /// A change takes effect when two successive reads agree, so a half-written file never does.

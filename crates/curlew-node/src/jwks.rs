@@ -25,8 +25,8 @@ use serde_json::Value;
 use self::issuer::Issuer;
 pub(crate) use self::services::LoginServices;
 use crate::NodeError;
-use crate::machine_thread::spawn_thread;
 use crate::public_keys::{PublicKey, is_algorithm_supported, parse_key_set};
+use crate::spawn::spawn_thread;
 
 /// The least time between two fetches that tokens cause, and between retries.
 const REFETCH_INTERVAL: Duration = Duration::from_secs(5);

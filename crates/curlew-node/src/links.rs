@@ -1,54 +1,21 @@
 //! A node's end of its gateways' links: opening them, passing on their requests, and relaying them.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use curlew_gateway::delegation::{Refusal, check_request};
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_gateway::{LinkSender, LinkSink, TokenVerifier};
 use curlew_protocol::link::LinkRequest;
-use curlew_protocol::wire::{RequestDecoder, decode_responses};
+use curlew_protocol::wire::RequestDecoder;
 use curlew_replica::{LinkId, Outbox, Output, RouterInput};
-use parking_lot::Mutex;
 
-use crate::connector::{RequestSender, receive_messages, send_messages};
 use crate::credential_budget::{CredentialBudget, MAX_VALUE_COUNT, UNCOUNTED_BYTES};
 use crate::dispatcher::Dispatcher;
+use crate::link_ends::LinkEnds;
+use crate::link_messages::send_messages;
 use crate::remote_sink::RemoteSink;
 use crate::token_checks::serve_token_checks;
-use crate::transport::{Connection, Purpose, TransportConfig, dial_relayed_link};
-
-/// Where a link's responses go, and its requests if this node only relays it.
-pub(crate) struct LinkEnds {
-    pub sink: Arc<dyn LinkSink>,
-    /// `None` once the link has closed without having been relayed.
-    relay: OnceLock<Option<Mutex<RequestSender>>>,
-    has_relay_thread: AtomicBool,
-}
-
-impl LinkEnds {
-    /// Connects the link to the node at `address`, on a thread that lasts as long as the link.
-    pub fn start_relay(self: Arc<Self>, config: TransportConfig, address: String) {
-        if self.has_relay_thread.swap(true, Ordering::Relaxed) {
-            return;
-        }
-        let sink = Arc::clone(&self.sink);
-        let run_relay = move || {
-            match dial_relayed_link(&config, &address) {
-                Ok(connection) if self.relay.set(Some(RequestSender::new(&connection).into())).is_ok() => {
-                    receive_messages(connection, decode_responses, |responses| self.sink.deliver(responses));
-                }
-                Ok(_) => {}
-                Err(error) => tracing::debug!(%address, %error, "cannot relay a link to the leader"),
-            }
-            self.sink.close();
-        };
-        if let Err(error) = std::thread::Builder::new().name("link-relay".to_owned()).spawn(run_relay) {
-            tracing::warn!(%error, "cannot start the thread of a relayed link");
-            sink.close();
-        }
-    }
-}
+use crate::transport::{Connection, PolledConnection, Purpose};
 
 /// An open link. Dropping it closes the link.
 pub(crate) struct NodeLink {
@@ -62,8 +29,7 @@ pub(crate) struct NodeLink {
 impl NodeLink {
     /// Opens a link whose responses go to `sink`.
     pub fn open(dispatcher: &Arc<Dispatcher>, sink: Arc<dyn LinkSink>) -> Self {
-        let ends =
-            Arc::new(LinkEnds { sink, relay: OnceLock::new(), has_relay_thread: AtomicBool::new(false) });
+        let ends = Arc::new(LinkEnds::new(sink));
         let id = dispatcher.register_link(Arc::clone(&ends));
         dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::LinkOpened(id))));
         Self { id, ends, dispatcher: Arc::clone(dispatcher), undrained_bytes: 0 }
@@ -153,7 +119,7 @@ pub(crate) fn serve_remote_link(
                 &connection,
                 Arc::new(RemoteSink::new(connection.get_sender(), None)),
             );
-            if let Err(error) = dispatcher.poller.add_link(connection.into_polled(), link) {
+            if let Err(error) = dispatcher.poller.add_link(PolledConnection::new(connection), link) {
                 tracing::warn!(%error, "cannot poll a gateway's link");
             }
         }

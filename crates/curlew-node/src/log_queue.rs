@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use prometheus::IntCounter;
 
-use crate::machine_thread::spawn_thread;
+use crate::spawn::spawn_thread;
 
 /// The lines that wait while the output is blocked. Further ones are dropped.
 const MAX_QUEUED_BYTES: usize = 4 << 20;

@@ -7,15 +7,10 @@ use curlew_replica::{Now, Outbox, StateMachine};
 
 use crate::dispatcher::{Dispatcher, Mailboxes};
 use crate::mailbox::Mailbox;
+use crate::spawn::spawn_thread;
 
 /// The inputs that a machine takes before it gets a step, so that a flood of them cannot starve its timers.
 pub(crate) const MAX_INPUTS_PER_STEP: usize = 256;
-
-/// Starts a thread that the node cannot run without.
-pub(crate) fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {
-    let builder = std::thread::Builder::new().name(name.to_owned());
-    builder.spawn(run).unwrap_or_else(|error| panic!("cannot start the {name} thread: {error}"));
-}
 
 /// Runs `machine` on a new thread until the process exits.
 pub(crate) fn spawn_machine<Machine: StateMachine + Send + 'static>(

@@ -15,7 +15,7 @@ use curlew_types::NodeName;
 use crate::credential_budget::CredentialBudget;
 use crate::dispatcher::{Dispatcher, PendingSteps};
 use crate::links::serve_remote_link;
-use crate::machine_thread::spawn_thread;
+use crate::spawn::spawn_thread;
 use crate::transport::{Connection, ConnectionPoller, Lane, TransportError, TransportHandler};
 
 /// Only one thread at a time runs each of the log writer, the applier and the router. With one more, heartbeats

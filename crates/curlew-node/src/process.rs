@@ -1,20 +1,16 @@
 //! Starts and stops a node or a standalone gateway.
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use curlew_gateway::{
-    CertificateError, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology,
-};
+use curlew_gateway::{Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology};
 use curlew_replica::{
-    BootError, CommittedLog, Integrations, LogMaintainer, Output, ReplicaConfig, Router, RouterInput,
-    boot_from_disk,
+    CommittedLog, Integrations, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
 };
-use curlew_types::{ClusterSecret, NodeName};
+use curlew_types::ClusterSecret;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -22,20 +18,22 @@ use signal_hook::iterator::Signals;
 use crate::connector::NodeConnector;
 use crate::crash_report::start_crash_reporter;
 use crate::credential_budget::CredentialBudget;
-use crate::disk::{FileDisk, OpenDiskError};
+use crate::disk::FileDisk;
 use crate::dispatcher::{Dispatcher, ProcessEvent};
 use crate::egress::Egress;
 use crate::environment_file::EnvironmentFile;
+use crate::error::NodeError;
 use crate::jwks::LoginServices;
 use crate::link_poller::LinkPoller;
 use crate::logging::initialize_logging;
-use crate::machine_thread::{spawn_machine, spawn_thread};
+use crate::machine_thread::spawn_machine;
 use crate::memory_limit::read_memory_limit_bytes;
 use crate::options::{ServerOptions, count_cores};
 use crate::peer_loop::PeerLoop;
 use crate::rechecker::spawn_rechecker;
 use crate::secret_file::{read_secret, watch_secret};
 use crate::shared_machine::spawn_shared_machine;
+use crate::spawn::spawn_thread;
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
 use crate::transport::{PeerTransport, TransportConfig};
@@ -57,62 +55,6 @@ const UNMAP_INTERVAL: Duration = Duration::from_millis(50);
 /// The highest nice value.
 #[cfg(target_os = "linux")]
 const LOWEST_PRIORITY: i32 = 19;
-
-/// Why a node or gateway could not start, or had to stop.
-#[derive(Debug, thiserror::Error)]
-pub enum NodeError {
-    /// `--peers` lacks `--name`.
-    #[error("--peers must include this node's name, {0}")]
-    NameNotInPeers(NodeName),
-    /// `--secret-file` is unreadable or does not hold a secret.
-    #[error("cannot read the secret from {path}: {reason}")]
-    Secret {
-        /// The file.
-        path: PathBuf,
-        /// What is wrong with it.
-        reason: String,
-    },
-    /// `--env-file` is unreadable or malformed.
-    #[error("cannot read --env-file {path}: {reason}")]
-    Environment {
-        /// The file.
-        path: PathBuf,
-        /// What is wrong with it.
-        reason: String,
-    },
-    /// `--login-file` or `--jwks-url` cannot be used, for this reason.
-    #[error("cannot use --login-file or --jwks-url: {0}")]
-    KeySet(String),
-    /// A socket cannot be opened.
-    #[error("cannot listen on {address}: {reason}")]
-    Listen {
-        /// The `HOST:PORT`.
-        address: String,
-        /// The operating system's error.
-        reason: io::Error,
-    },
-    /// `--listen` is beyond loopback, with neither TLS nor `--allow-plaintext`.
-    #[error(
-        "--listen {0} would carry tokens and data over the network in plain text; pass --tls-cert and \
-         --tls-key, or --allow-plaintext if a proxy or a private network protects them"
-    )]
-    Plaintext(SocketAddr),
-    /// `--tls-cert` or `--tls-key` cannot be used.
-    #[error(transparent)]
-    Certificate(#[from] CertificateError),
-    /// The data directory cannot be opened.
-    #[error(transparent)]
-    OpenDisk(#[from] OpenDiskError),
-    /// The data directory cannot be loaded.
-    #[error(transparent)]
-    Boot(#[from] BootError),
-    /// A thread or a signal handler cannot be started.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// The running node met a failure after which it must not go on.
-    #[error("the node has stopped: {0}")]
-    Fatal(String),
-}
 
 /// Runs a node until SIGTERM or SIGINT, then hands over and drains. The caller then calls
 /// [`finish_logging`](crate::finish_logging), and exits the process.
@@ -154,7 +96,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     spawn_workers(&dispatcher, options.get_query_thread_count(), options.get_speculation_thread_count());
     spawn_rechecker(&dispatcher, &metrics);
     spawn_subscriptions(&dispatcher, &config, options.get_watch_thread_count());
-    dispatcher.egress.get_or_init(|| Egress::new(&options.allow_egress, &metrics, &dispatcher));
+    dispatcher.egress.get_or_init(|| {
+        Egress::new(&options.allow_egress, &metrics, Arc::clone(&dispatcher.mailboxes.integrations))
+    });
     let integrations = Integrations::new(&config, dispatcher.receiver.clone());
     spawn_machine("integrations", integrations, |mailboxes| &mailboxes.integrations, &dispatcher);
     if let Some(file) = environment_file {

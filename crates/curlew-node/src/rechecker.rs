@@ -9,7 +9,7 @@ use curlew_script::{
 };
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::spawn_thread;
+use crate::spawn::spawn_thread;
 
 const MAX_WAITING_SAMPLES: usize = 16;
 /// After a recheck, the thread drops the samples of this many times its duration. So it uses at most 2% of a core.

@@ -10,8 +10,8 @@ use curlew_protocol::link::{LinkResponse, RequestId};
 use curlew_protocol::wire::append_response;
 use parking_lot::Mutex;
 
-use crate::connector::{encode_and_send_messages, send_messages};
 use crate::credential_budget::CredentialBudget;
+use crate::link_messages::{encode_and_send_messages, send_messages};
 use crate::transport::MessageSender;
 
 /// An answer of at most this size is always sent, because its substitute would save little.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use curlew_types::{ClusterSecret, SecretError};
 
 use crate::NodeError;
-use crate::machine_thread::spawn_thread;
+use crate::spawn::spawn_thread;
 use crate::transport::TransportConfig;
 
 /// A change takes effect when two successive reads agree, so a half-written file never does.

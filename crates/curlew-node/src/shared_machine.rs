@@ -14,8 +14,9 @@ use curlew_replica::{Outbox, StateMachine};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::dispatcher::{Dispatcher, PendingSteps};
-use crate::machine_thread::{MAX_INPUTS_PER_STEP, spawn_thread, step_machine};
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, step_machine};
 use crate::mailbox::Mailbox;
+use crate::spawn::spawn_thread;
 
 /// Starts `machine` and its own thread.
 pub(crate) fn spawn_shared_machine<Machine: StateMachine + Send + 'static>(

@@ -9,8 +9,8 @@ use signal_hook::consts::SIGHUP;
 use signal_hook::iterator::Signals;
 
 use crate::NodeError;
-use crate::machine_thread::spawn_thread;
 use crate::options::TlsOptions;
+use crate::spawn::spawn_thread;
 
 /// Reading the files, unlike watching them, also follows replaced symbolic links and network file systems.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);

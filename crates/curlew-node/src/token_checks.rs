@@ -16,9 +16,10 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use crate::connector::{decode_messages, send_messages};
+use crate::connector::decode_messages;
 use crate::credential_budget::CredentialBudget;
-use crate::machine_thread::spawn_thread;
+use crate::link_messages::send_messages;
+use crate::spawn::spawn_thread;
 use crate::transport::{Connection, MessageSender, PolledConnection, TransportConfig, dial_token_checks};
 
 /// How long tokens are refused at once after no node could be dialed.
@@ -60,7 +61,7 @@ enum CheckFailure {
 impl CheckConnection {
     fn dial(config: &TransportConfig, address: Arc<str>) -> Option<Self> {
         let connection = dial_token_checks(config, &address).ok()?;
-        let (sender, reader) = (connection.get_sender(), connection.into_polled());
+        let (sender, reader) = (connection.get_sender(), PolledConnection::new(connection));
         Some(Self { address, sender, reader, sent_at: Instant::now(), hedge_delay: MIN_HEDGE_DELAY })
     }
 
@@ -268,7 +269,7 @@ mod tests {
     fn start_refusing_node(name: &'static str, answer_count: usize) -> Arc<str> {
         start_node(create_config(), move |connection| {
             let (sender, mut indexes) = (connection.get_sender(), 0..answer_count);
-            crate::connector::receive_messages(connection, decode_messages, |_: Vec<String>| {
+            crate::link_messages::receive_messages(connection, decode_messages, |_: Vec<String>| {
                 if indexes.next().is_some() {
                     send_messages::<TokenResult>(&sender, &[Err(CallError::app(name, "", None))]);
                 }

@@ -17,7 +17,8 @@ use curlew_types::Environment;
 use curlew_types::parallel::RunParallel;
 
 use crate::dispatcher::Dispatcher;
-use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_machine, spawn_thread};
+use crate::machine_thread::{MAX_INPUTS_PER_STEP, run_machine, spawn_machine};
+use crate::spawn::spawn_thread;
 
 /// One step can take a call's whole time limit. The next must take all that arrived meanwhile, or the
 /// mailbox would grow without bound, and a change of permit would wait behind it.

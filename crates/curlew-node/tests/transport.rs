@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use curlew_node::transport::{
-    Connection, ConnectionPoller, Lane, MAX_MESSAGE_BYTES, OutgoingMessage, PeerTransport, SendError,
-    TransportConfig, TransportError, TransportHandler, dial_gateway_link,
+    Connection, ConnectionPoller, Lane, MAX_MESSAGE_BYTES, OutgoingMessage, PeerTransport, PolledConnection,
+    SendError, TransportConfig, TransportError, TransportHandler, dial_gateway_link,
 };
 use curlew_types::NodeName;
 use parking_lot::Mutex;
@@ -577,7 +577,7 @@ fn stopping_a_node_closes_its_gateway_links() {
 #[test]
 fn a_polled_link_gets_messages_of_any_size_and_then_its_end() {
     let node = TestNode::start(create_config("n1"));
-    let mut link = dial_gateway_link(&create_config("g1"), &node.address).unwrap().into_polled();
+    let mut link = PolledConnection::new(dial_gateway_link(&create_config("g1"), &node.address).unwrap());
     let accepted = node.links.recv_timeout(TIMEOUT).unwrap();
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let create_message = |index: usize| vec![index as u8; random.random_range(0..1 << (index % 20))];

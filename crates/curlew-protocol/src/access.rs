@@ -9,7 +9,7 @@ use std::sync::Arc;
 use curlew_types::{Access, Auth, CallError, Cursor, Position, RoomAddress, Seq};
 use serde::{Deserialize, Serialize};
 
-use crate::link::RequestId;
+use crate::request_id::RequestId;
 
 /// The most checks in one [`AccessRequest::Check`].
 pub const MAX_CHECKS_PER_REQUEST: usize = 32;

@@ -5,6 +5,7 @@
 //! body of a call. A deploy is a mutation instead: see [`DEPLOY_PROCEDURE`].
 
 mod archive;
+mod binary;
 mod bulk;
 mod log_reader;
 mod upgrade;
@@ -13,6 +14,7 @@ use curlew_types::{Branch, EndedBranches, Epoch, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::{ArchiveRequest, BatchPage, LogHead};
+pub use self::binary::Binary;
 pub use self::bulk::*;
 pub use self::log_reader::LogReader;
 pub use self::upgrade::{UPGRADE_IN_PROGRESS, UpgradeStatus};

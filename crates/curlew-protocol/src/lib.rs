@@ -14,6 +14,7 @@ pub mod link;
 pub mod parts;
 pub mod patch;
 pub mod presence;
+mod request_id;
 mod room_list;
 pub mod watch_link;
 pub mod wire;

@@ -18,6 +18,7 @@ use crate::access::{AccessRequest, AccessResponse, AccessVerdict};
 use crate::admin::{AdminRequest, IMPORT_PROCEDURE};
 use crate::flow_control::Credits;
 use crate::presence::{PresenceReport, PresenceRequest};
+pub use crate::request_id::RequestId;
 use crate::watch_link::{WatchRequest, WatchResponse};
 use crate::wire::{EventList, binary};
 
@@ -34,9 +35,6 @@ const PROBE_PADDING_BYTES: usize = 1_500;
 pub fn create_probe_padding(is_padded: bool) -> String {
     " ".repeat(if is_padded { PROBE_PADDING_BYTES } else { 0 })
 }
-
-/// Matches a response to its request. The gateway chooses it, uniquely within the link.
-pub type RequestId = u64;
 
 /// A message from a gateway.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

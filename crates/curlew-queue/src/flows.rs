@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 use hashbrown::HashMap;
 use slab::Slab;
 
-use crate::{Caller, FlowIds, FlowItem, Share};
+use crate::share::{Caller, FlowIds, FlowItem, Share};
 
 /// Which end of its flow an item enters.
 #[derive(Clone, Copy)]

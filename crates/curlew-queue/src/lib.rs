@@ -2,70 +2,17 @@
 //! however much each of them has queued.
 
 mod flows;
+mod share;
 #[cfg(test)]
 mod tests;
 
-use std::hash::BuildHasher;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use hashbrown::DefaultHashBuilder;
-
 use self::flows::{End, Fifo, Flows, Level};
+pub use share::{Caller, FlowIds, FlowItem, Share};
 
 /// Once an item has waited this long, arrival order should give way to fair order.
 pub const FAIRNESS_DELAY: Duration = Duration::from_millis(10);
-
-/// A subject, or a group of addresses without a token.
-pub type Caller = Option<Arc<str>>;
-
-/// The calls that together get one equal share of the time.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Share {
-    /// An admin's built-in commands, such as a deploy. They go ahead of every other share.
-    Commands,
-    /// Admins' calls of this procedure.
-    AdminCalls(Arc<str>),
-    /// Other callers' calls of this procedure.
-    Calls(Arc<str>),
-    /// Checks of access to rooms.
-    Joins,
-    /// Calls of any name that the application lacks, so that inventing names gains a caller no time.
-    UnknownProcedures,
-}
-
-impl Share {
-    /// Returns whether its calls go ahead of all others.
-    pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Commands)
-    }
-}
-
-/// The hashes by which a queue tells shares and callers apart. Their seed is random, and two with one hash would
-/// only divide one part of the time.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct FlowIds {
-    share: u64,
-    caller: u64,
-}
-
-impl FlowIds {
-    /// Hashes `share` and `caller`.
-    pub fn new(share: &Share, caller: &Caller) -> Self {
-        static HASH_BUILDER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
-        Self { share: HASH_BUILDER.hash_one(share), caller: HASH_BUILDER.hash_one(caller) }
-    }
-}
-
-/// What a [`FairQueue`] holds. No result may change while it is queued.
-pub trait FlowItem {
-    /// Returns the hashes of its share and its caller.
-    fn get_flow_ids(&self) -> FlowIds;
-    /// Returns its size.
-    fn get_size_bytes(&self) -> usize;
-    /// Returns whether it goes ahead of every share.
-    fn is_urgent(&self) -> bool;
-}
 
 /// A [`FlowItem`] that has the names of its share and its caller, and not their hashes.
 pub trait QueueItem {

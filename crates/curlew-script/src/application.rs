@@ -6,13 +6,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_state::{Bundle, TaskOccurrence, Transaction};
+use curlew_state::{Bundle, Transaction};
 use curlew_types::limits::MAX_CALL_DURATION_MS;
 use curlew_types::{
     Access, CallError, CallResult, Catalog, Dialect, Manifest, Payload, SystemCode, Type, check_payload,
     json, msgpack,
 };
 
+use crate::Host;
 use crate::bindings::{Bindings, Globals, Prelude};
 use crate::call::Call;
 use crate::convert::{RESULT_NAME, encode_at_depth, encode_value};
@@ -20,8 +21,8 @@ use crate::database::{Buffers, Database};
 use crate::decode::Decoder;
 use crate::engine::{Kind, Pinned, Runtime, Scope, Value};
 use crate::failure::{Failure, get_detail};
+use crate::invocation::{Entry, Invocation};
 use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
-use crate::{CallContext, Host};
 
 /// The version of the object that `sdk/server/src/link.ts` registers.
 const BUNDLE_FORMAT_VERSION: f64 = 1.0;
@@ -35,35 +36,6 @@ const TOP_LEVEL_NAME: &str = "(top level)";
 const MAX_KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// A result of this size is left to the reset, which costs less than freeing its objects one by one.
 const MIN_LEAKED_RESULT_BYTES: usize = 1 << 10;
-
-/// Which function of a declaration runs, and what is done with its result.
-#[derive(Clone, Copy)]
-pub(crate) enum Entry<'a> {
-    Access,
-    Handler {
-        returns: Option<&'a Type>,
-        may_write: bool,
-    },
-    Task,
-    /// The `publish` functions. Like the top level, they have no time and no `ctx`.
-    Publish,
-}
-
-impl Entry<'_> {
-    pub(crate) fn may_write(self) -> bool {
-        matches!(self, Self::Task | Self::Handler { may_write: true, .. })
-    }
-}
-
-/// The inputs of the functions of one declaration.
-#[derive(Clone, Copy)]
-pub(crate) struct Invocation<'a> {
-    /// The export's name.
-    pub(crate) name: &'a str,
-    pub(crate) arguments: &'a Payload,
-    pub(crate) context: &'a CallContext<'a>,
-    pub(crate) task: Option<&'a TaskOccurrence>,
-}
 
 pub(crate) struct Application {
     bundle: Arc<Bundle>,

@@ -5,9 +5,9 @@ use std::ffi::CStr;
 use curlew_types::{Catalog, Name, TableId, TaskId};
 use rustc_hash::FxHashMap;
 
-use crate::call::Native;
 use crate::decode::{Decoder, DecoderBuilder};
 use crate::engine::{Kind, Pinned, Scope, Thrown, Value};
+use crate::natives::Native;
 use crate::rows::RowConverter;
 
 /// The export whose handler runs the tables' `publish` functions. `sdk/server/src/link.ts` adds it.

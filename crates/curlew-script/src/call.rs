@@ -1,7 +1,6 @@
 //! The state of one running function, and the native functions that the prelude gives it.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::ffi::CStr;
 use std::sync::Arc;
 
 use curlew_compiler::{create_generator, descriptions};
@@ -10,71 +9,20 @@ use curlew_types::{CallError, Environment, ErrorSource, SystemCode, find_time_zo
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::application::Invocation;
 use crate::bindings::Prelude;
 use crate::convert::read_text;
 use crate::database::Database;
 use crate::decode::decode_value;
 use crate::engine::{Arguments, Kind, Limit, Natives, Scope, Thrown, Value};
 use crate::failure::{Failure, read_message, read_stack, throw_error};
+use crate::invocation::Invocation;
+use crate::natives::Native;
 use crate::{Host, LogLevel, cryptography, web};
 
 /// What one native function counts as against the time limit, so that a loop of them reads the clock often.
 const WORK_PER_NATIVE_CALL: usize = 1024;
 /// The limit of `crypto.getRandomValues`, which `prelude/crypto.js` checks first.
 const MAX_RANDOM_BYTES: f64 = 65_536.0;
-
-macro_rules! define_natives {
-    ($($variant:ident = $name:literal,)*) => {
-        /// A function that the prelude receives.
-        #[derive(Clone, Copy)]
-        pub(crate) enum Native {
-            $($variant,)*
-        }
-
-        impl Native {
-            /// Each function with its name in JavaScript, by id.
-            pub(crate) const ALL: &[(Self, &CStr)] = &[$((Self::$variant, $name)),*];
-        }
-    };
-}
-
-define_natives! {
-    Get = c"get",
-    Scan = c"scan",
-    Count = c"count",
-    Insert = c"insert",
-    Upsert = c"upsert",
-    Update = c"update",
-    Delete = c"delete",
-    Emit = c"emit",
-    Revoke = c"revoke",
-    ScheduleTask = c"scheduleTask",
-    CancelTask = c"cancelTask",
-    GetTask = c"getTask",
-    GetNow = c"getNow",
-    GetSubject = c"getSubject",
-    GetRoles = c"getRoles",
-    GetClaims = c"getClaims",
-    GetTaskInfo = c"getTaskInfo",
-    GetRandomNumber = c"getRandomNumber",
-    GetRandomUuid = c"getRandomUuid",
-    GetRandomBytes = c"getRandomBytes",
-    ToLocalTime = c"toLocalTime",
-    ParseUrl = c"parseUrl",
-    UpdateUrl = c"updateUrl",
-    ParseQuery = c"parseQuery",
-    EncodeQueryText = c"encodeQueryText",
-    EncodeText = c"encodeText",
-    DecodeText = c"decodeText",
-    FindEncoding = c"findEncoding",
-    WriteLog = c"writeLog",
-    GetVariable = c"getVariable",
-    Hash = c"hash",
-    Hmac = c"hmac",
-    TimingSafeEqual = c"timingSafeEqual",
-    SignToken = c"signToken",
-}
 
 /// One run of a handler, an access function or a bundle's top level.
 pub(crate) struct Call<'a, 'd, 't> {

@@ -20,8 +20,8 @@ use curlew_types::{
 use serde::Serialize;
 use url::Url;
 
-use crate::application::{Entry, Invocation};
 use crate::failure::Failure;
+use crate::invocation::{Entry, Invocation};
 use crate::{CallContext, Interpreter};
 
 /// Returns whether a call of the procedure `name` by `auth` is for [`InternalCall::run_procedure`].

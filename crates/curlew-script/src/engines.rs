@@ -3,40 +3,21 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use curlew_state::{Bundle, Transaction};
 use curlew_types::{CallError, CallResult, Catalog, Payload};
 
 use crate::Host;
-use crate::application::{Application, Entry, EvaluatedBundle, Invocation};
+use crate::application::{Application, EvaluatedBundle};
 use crate::bindings::PUBLISH_EXPORT;
 use crate::compiled::{CompiledEngine, Compiler, RunCounters, SampledCall};
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum EngineChoice {
-    /// Compiled code if possible. The transaction must have no earlier writes, because a bail-out rolls it back.
-    Fastest,
-    /// Only compiled code, apart from `publish`.
-    Compiled,
-    QuickJs,
-}
+use crate::invocation::{EngineChoice, Entry, Invocation, Run};
 
 /// What the engines of all of an interpreter's bundles share.
 pub(crate) struct Services {
     pub(crate) host: Rc<dyn Host>,
     pub(crate) compiler: Arc<Compiler>,
     pub(crate) counters: Arc<RunCounters>,
-}
-
-/// The functions of one call, and its time.
-#[derive(Clone, Copy)]
-pub(crate) struct Run<'a> {
-    pub(crate) engine: EngineChoice,
-    pub(crate) entries: &'a [Entry<'a>],
-    pub(crate) invocation: Invocation<'a>,
-    pub(crate) started_at: Duration,
-    pub(crate) deadline: Duration,
 }
 
 pub(crate) struct Engines {

@@ -12,28 +12,17 @@ use curlew_types::{
 };
 
 use crate::Host;
-use crate::application::{self, Entry, EvaluatedBundle, Invocation};
+use crate::application::{self, EvaluatedBundle};
 use crate::bindings::PUBLISH_EXPORT;
 use crate::callbacks::{InternalCall, is_internal_call, record_denial};
-use crate::compiled::{Compiler, FunctionReport, explain_program};
-use crate::engines::{EngineChoice, Engines, Run, Services};
+use crate::compiled::{Compiler, FunctionReport, MAX_LOADED_BUNDLES, explain_program};
+use crate::engines::{Engines, Services};
 use crate::host::HostWithoutWaits;
+use crate::invocation::{CallContext, EngineChoice, Entry, Invocation, Run};
 
 const CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
 /// The time for all calls of [`Interpreter::run_with_shared_limit`]. It leaves some after one that reaches its own limit.
 const SHARED_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS * 3 / 2);
-
-/// The bundles that stay loaded. Around a deploy, queries alternate between the old and the new one.
-pub(crate) const MAX_LOADED_BUNDLES: usize = 2;
-
-/// The inputs of a call besides its arguments. `ctx.now` is the transaction's time.
-#[derive(Clone, Copy, Debug)]
-pub struct CallContext<'a> {
-    /// The caller, which is [`Auth::ANONYMOUS`] for a task.
-    pub auth: &'a Auth,
-    /// The seed of `Math.random` and `crypto.randomUUID`. It must be unpredictable and differ between calls.
-    pub random_seed: [u8; 32],
-}
 
 /// Runs an application's code on one thread.
 ///

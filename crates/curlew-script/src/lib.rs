@@ -24,6 +24,8 @@ mod engines;
 mod failure;
 mod host;
 mod interpreter;
+mod invocation;
+mod natives;
 mod rows;
 mod source_map;
 mod test_file;
@@ -37,5 +39,6 @@ pub use engine::{
     set_crash_handler,
 };
 pub use host::{Host, LogLevel};
-pub use interpreter::{CallContext, Interpreter};
+pub use interpreter::Interpreter;
+pub use invocation::CallContext;
 pub use test_file::{TestBackend, TestFile};

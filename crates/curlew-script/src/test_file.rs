@@ -8,11 +8,12 @@ use curlew_types::Payload;
 
 use crate::Host;
 use crate::bindings::{Globals, Prelude};
-use crate::call::{Call, Native};
+use crate::call::Call;
 use crate::convert::encode_value;
 use crate::decode::decode_value;
 use crate::engine::{Arguments, Limit, Natives, Runtime, Scope, Thrown, Value};
 use crate::failure::{Failure, get_detail, throw_error};
+use crate::natives::Native;
 use crate::source_map::{BUNDLE_FILE_NAME, StackTranslator};
 
 /// The source of what a test logs.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::Manifest;
 use crate::directory::Directory;
 use crate::error::{Result, StorageError};
 use crate::file_name::{FileName, NODE_FILE_PREFIX};
@@ -11,13 +11,13 @@ use crate::file_name::{FileName, NODE_FILE_PREFIX};
 /// See [`crate::CheckpointStore::keep_superseded_files`]. The log may be open.
 pub(crate) fn link_superseded_files(
     directory: &Directory,
-    checkpoint: Option<&Checkpoint>,
+    manifest: Option<&Manifest>,
     label: &str,
 ) -> Result<String> {
     let prefix = format!("{NODE_FILE_PREFIX}superseded-{label}.");
     // The remains of an interrupted attempt.
     remove_prefixed_files(directory, &prefix)?;
-    if let Err(error) = create_prefixed_files(directory, checkpoint, &prefix) {
+    if let Err(error) = create_prefixed_files(directory, manifest, &prefix) {
         // Without hard links, a partial copy would keep the disk full. The original files are still in place.
         remove_prefixed_files(directory, &prefix)?;
         return Err(error);
@@ -34,7 +34,7 @@ fn remove_prefixed_files(directory: &Directory, prefix: &str) -> Result<()> {
     Ok(())
 }
 
-fn create_prefixed_files(directory: &Directory, checkpoint: Option<&Checkpoint>, prefix: &str) -> Result<()> {
+fn create_prefixed_files(directory: &Directory, manifest: Option<&Manifest>, prefix: &str) -> Result<()> {
     let mut linked_names = BTreeSet::new();
     let mut link_files = |names: Vec<FileName>| {
         names.into_iter().filter(|name| linked_names.insert(*name)).try_for_each(|name| {
@@ -49,8 +49,8 @@ fn create_prefixed_files(directory: &Directory, checkpoint: Option<&Checkpoint>,
         let names = directory.list_files()?.complete.into_iter();
         Ok(names.filter(|name| matches!(name, FileName::Segment(_))).collect())
     };
-    if let Some(checkpoint) = checkpoint {
-        let ranges = checkpoint.get_manifest().ranges.iter().map(|range| FileName::Range(range.file_hash));
+    if let Some(manifest) = manifest {
+        let ranges = manifest.ranges.iter().map(|range| FileName::Range(range.file_hash));
         link_files(ranges.chain([FileName::Manifest]).collect())?;
     }
     // Maintenance may add or remove a segment meanwhile. Each that the marker lists exists in one of the two passes.

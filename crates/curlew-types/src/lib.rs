@@ -3,6 +3,7 @@
 mod branch;
 mod call;
 mod cluster_version;
+mod ended_branches;
 mod error;
 mod event;
 mod ids;
@@ -19,9 +20,10 @@ mod secret;
 mod shapes;
 mod table;
 
-pub use branch::{Branch, EndedBranches};
+pub use branch::Branch;
 pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, Revocation, SessionCall};
 pub use cluster_version::{ClusterVersion, HAS_TEST_VERSION, Release, UnsupportedVersion, VersionRange};
+pub use ended_branches::EndedBranches;
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};
 pub use event::{Event, Gap, GapReason, GapRooms, RoomAddress};
 pub use ids::{Cursor, Epoch, LogIndex, NodeName, ParseIdError, Position, Seq, SessionId, Term};

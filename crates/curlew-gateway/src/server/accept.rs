@@ -7,42 +7,31 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
-use curlew_protocol::http::ClockReading;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout, timeout_at};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout_at};
 use tokio_rustls::server::TlsStream;
 
 use super::accept_queue::{AcceptQueue, SAMPLE_INTERVAL};
 use super::http_stream::{HttpStream, set_socket_options};
 use super::input_age::InputAge;
+use super::lifecycle::{LINGER_TIMEOUT, Lifecycle, close_gracefully};
 use super::log_stream::{create_response_body, is_followed_log};
 use super::mailbox::{NewConnection, ShardMessage};
-use super::routes::{Routed, Router};
+use super::routes::{Client, Routed, Router};
 use super::socket::ClientSocket;
 use super::tls::Handshaker;
 use crate::DescriptorRange;
 
-/// How long a closing connection's input is read and discarded.
-pub(super) const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The delay after a failed accept. The cause, such as a lack of descriptors, would fail the next one too.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The size of a request's line and headers.
 const MAX_HEAD_BYTES: usize = 128 << 10;
-
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Lifecycle {
-    Serving,
-    /// Requests in progress may finish until `deadline`.
-    Stopping {
-        deadline: Instant,
-    },
-}
 
 async fn wait_for_stop(lifecycle: &mut watch::Receiver<Lifecycle>) -> Instant {
     match lifecycle.wait_for(|state| matches!(state, Lifecycle::Stopping { .. })).await.as_deref() {
@@ -135,18 +124,6 @@ async fn accept_connection(
     }
 }
 
-/// What the routes need to know about a request's connection.
-#[derive(Clone, Copy)]
-pub(super) struct Client {
-    /// Taken modulo the number of shards.
-    pub shard_index: usize,
-    pub address: IpAddr,
-    /// A time at which the connection was not yet in the accept queue.
-    opened_after: ClockReading,
-    /// Whether the gateway is too full to keep the connection open.
-    pub is_spare: bool,
-}
-
 /// A connection that the HTTP server can give to a shard.
 trait ClientStream: AsyncRead + AsyncWrite + Unpin {
     fn into_socket(self) -> std::io::Result<ClientSocket>;
@@ -224,14 +201,4 @@ async fn serve_connection(
     } else {
         close_gracefully(stream).await;
     }
-}
-
-/// Discards input for a while. A client that is still sending would otherwise get a reset instead of the
-/// response.
-pub(super) async fn close_gracefully(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
-    let close = async {
-        stream.shutdown().await?;
-        tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-    };
-    drop(timeout(LINGER_TIMEOUT, close).await);
 }

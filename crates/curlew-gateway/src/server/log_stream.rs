@@ -15,7 +15,7 @@ use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue};
 use hyper::{Response, StatusCode};
 use tokio::sync::watch;
 
-use super::accept::Lifecycle;
+use super::lifecycle::Lifecycle;
 use super::mailbox::{Mailbox, ShardMessage};
 use crate::TokenVerifier;
 use crate::response::{create_call_response, create_json_response};

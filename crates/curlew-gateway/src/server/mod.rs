@@ -13,6 +13,7 @@ mod endpoints;
 mod http_stream;
 mod input_age;
 mod input_backlog;
+mod lifecycle;
 mod links;
 mod log_stream;
 mod mailbox;
@@ -21,6 +22,7 @@ mod routes;
 mod send_ring;
 mod shard;
 mod socket;
+mod spawn;
 mod tcp_info;
 mod tls;
 mod token_workers;
@@ -31,24 +33,24 @@ mod writer;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use tokio::sync::watch;
 
-use self::accept::Lifecycle;
 use self::client_loss::LossSampler;
+use self::lifecycle::Lifecycle;
 use self::mailbox::{Mailbox, ShardMessage};
 use self::metrics::ShardMetrics;
 use self::routes::Router;
 use self::shard::Shard;
+use self::spawn::spawn_thread;
 pub use self::tcp_info::{TcpInfo, read_tcp_info};
 use self::tls::Handshaker;
 use self::token_workers::TokenWorkers;
 use self::write_threads::WriteThreads;
-use crate::DescriptorRange;
-use crate::{Connector, GatewayConfig, Topology};
+use crate::{Connector, DescriptorRange, GatewayConfig, Topology};
 
 /// How long a drain waits after its spread: until every call has timed out and been answered.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 2_000);
@@ -134,16 +136,6 @@ impl Gateway {
             Some(spawn_thread("gateway-accept".to_owned(), move || runtime.block_on(server))?);
         Ok(handle)
     }
-}
-
-/// Spawns a thread whose panic ends the process. Without its thread, a shard's clients would wait forever
-/// on a process that looks alive.
-fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
-    thread::Builder::new().name(name).spawn(|| {
-        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(run)).is_err() {
-            std::process::abort();
-        }
-    })
 }
 
 /// A running gateway. Dropping it closes every connection at once.

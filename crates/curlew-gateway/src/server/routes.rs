@@ -1,13 +1,14 @@
 //! The HTTP endpoints. `docs/reference/http.md` specifies them for users.
 
 use std::borrow::Cow;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
-use curlew_protocol::http::{SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER};
+use curlew_protocol::http::{ClockReading, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER};
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::internal_calls::{VERIFY_REQUEST_PROCEDURE, decode_result, encode_arguments};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
@@ -19,7 +20,6 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Version};
 use tokio::sync::Semaphore;
 
-use super::accept::Client;
 use super::body::{BodyReader, IncomingBody, reserve_response};
 use super::console;
 use super::endpoints::{ENDPOINT_PATH_PREFIX, add_sandbox_headers, convert_request, convert_response};
@@ -28,8 +28,7 @@ use super::log_stream::open_log_stream;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
-use crate::core::DisconnectReason;
-use crate::core::{EventStreamRequest, SessionStep, WatchStreamRequest, WatchedQuery};
+use crate::core::{DisconnectReason, EventStreamRequest, SessionStep, WatchStreamRequest, WatchedQuery};
 use crate::fingerprint::compute_fingerprint;
 use crate::input_pool::InputPool;
 use crate::query_string::EventStreamQuery;
@@ -610,4 +609,16 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>,
 fn parse_cursor(name: &str, text: Option<&str>) -> Result<Option<Cursor>, CallError> {
     let cursor = text.filter(|text| !text.is_empty()).map(str::parse).transpose();
     cursor.map_err(|_| create_malformed_error(format!("{name} is not a cursor")))
+}
+
+/// What the routes need to know about a request's connection.
+#[derive(Clone, Copy)]
+pub(super) struct Client {
+    /// Taken modulo the number of shards.
+    pub shard_index: usize,
+    pub address: IpAddr,
+    /// A time at which the connection was not yet in the accept queue.
+    pub opened_after: ClockReading,
+    /// Whether the gateway is too full to keep the connection open.
+    pub is_spare: bool,
 }

@@ -2,20 +2,18 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use mio::{Events, Poll, Token};
 use slotmap::{Key, KeyData, SecondaryMap};
-use tokio::sync::OwnedSemaphorePermit;
 
-use super::accept::LINGER_TIMEOUT;
 use super::client_loss::LossSampler;
 use super::cpu_budget::CpuBudget;
 use super::input_age::InputAge;
 use super::input_backlog::InputBacklog;
+use super::lifecycle::LINGER_TIMEOUT;
 use super::links::Links;
 use super::mailbox::{
     AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
@@ -25,7 +23,7 @@ use super::socket::{ClientSocket, ReadBuffers};
 use super::token_workers::TokenWorkers;
 use super::write_batch::WriteBatch;
 use super::write_threads::WriteThreads;
-use super::writer::Writer;
+use super::writer::{Socket, Writer};
 use crate::core::{ConnectionId, Core, Output};
 use crate::token::read_unix_time_ms;
 use crate::{Connector, GatewayConfig, InputState};
@@ -37,24 +35,6 @@ const EVENT_CAPACITY: usize = 1024;
 /// replies then wait on its links. See `journal/gateway-call-cost.md`.
 const MAX_SOCKET_READS_PER_TURN: usize = 256;
 const MAX_LINK_READS_PER_TURN: usize = 16;
-
-pub(super) struct Socket {
-    /// `None` while it is in a [`WriteBatch`].
-    pub stream: Option<ClientSocket>,
-    /// Whether it is in the shard's `readable`, or has missed a read.
-    is_readable: bool,
-    /// Whether the client has closed its side. No further event reports the end of its data.
-    is_read_closed: bool,
-    /// Whether it left `readable` unread, because `stream` was lent.
-    has_missed_read: bool,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl Socket {
-    fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.stream.as_ref().map(AsFd::as_fd)
-    }
-}
 
 pub(super) struct Shard {
     core: Core,

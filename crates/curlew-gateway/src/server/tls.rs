@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::accept::close_gracefully;
+use super::lifecycle::close_gracefully;
 use crate::CertificateStore;
 use crate::response::{create_error_response, encode_head};
 use crate::session_tickets::ConnectionTicketer;

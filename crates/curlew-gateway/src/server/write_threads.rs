@@ -13,7 +13,7 @@ use crossbeam_channel::{Receiver, Sender};
 
 use super::mailbox::{Mailbox, ShardMessage};
 use super::send_ring::{MAX_SEND_COUNT, SendRing};
-use super::spawn_thread;
+use super::spawn::spawn_thread;
 use super::write_batch::WriteBatch;
 use crate::GatewayConfig;
 use crate::core::WriteThread;

@@ -1,12 +1,14 @@
 //! Carries out a core's writes: gathers them into batches, and sends those or hands them to other threads.
 
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use slotmap::SecondaryMap;
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::mailbox::Mailbox;
 use super::send_ring::{MAX_SEND_COUNT, SendRing};
-use super::shard::Socket;
+use super::socket::ClientSocket;
 use super::write_batch::WriteBatch;
 use super::write_threads::WriteThreads;
 use crate::core::{ConnectionId, WriteResult, WriteThread};
@@ -95,5 +97,23 @@ impl Writer {
             self.failed_ids.extend(stream.is_none().then_some(id));
             sockets[id].stream = stream;
         }
+    }
+}
+
+pub(super) struct Socket {
+    /// `None` while it is in a [`WriteBatch`].
+    pub stream: Option<ClientSocket>,
+    /// Whether it is in the shard's `readable`, or has missed a read.
+    pub is_readable: bool,
+    /// Whether the client has closed its side. No further event reports the end of its data.
+    pub is_read_closed: bool,
+    /// Whether it left `readable` unread, because `stream` was lent.
+    pub has_missed_read: bool,
+    pub _permit: OwnedSemaphorePermit,
+}
+
+impl Socket {
+    pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.stream.as_ref().map(AsFd::as_fd)
     }
 }

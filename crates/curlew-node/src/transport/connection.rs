@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use curlew_types::{ClusterVersion, NodeName, Release};
 
-use super::handshake::{Purpose, Session};
+use super::config::TransportConfig;
+use super::handshake::Session;
+use super::purpose::Purpose;
 use super::record::Decoder;
-use super::{MessageSender, PolledConnection, TransportConfig, TransportError};
+use super::{MessageSender, TransportError};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 
@@ -68,11 +70,6 @@ impl Connection {
     /// Returns a handle that sends on this connection, or closes it.
     pub fn get_sender(&self) -> MessageSender {
         self.sender.clone()
-    }
-
-    /// Prepares a connection that has received nothing yet for an event loop.
-    pub fn into_polled(self) -> PolledConnection {
-        PolledConnection::new(self)
     }
 
     /// Calls `handle_message` on this thread for each message until the connection ends, and returns why

@@ -4,7 +4,8 @@ use std::io;
 
 use curlew_types::{NodeName, VersionRange};
 
-use super::MAX_MESSAGE_BYTES;
+/// The size of one message.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
 /// Why a connection could not be opened, or has ended.
 #[derive(Debug, thiserror::Error)]

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::sender::spawn_thread;
+
 /// Keeps `socket` open until the watching peer closes it or is silent for `idle_timeout`, or this process exits.
 /// It may block until then.
 pub(super) fn hold_socket(socket: &TcpStream, idle_timeout: Duration) -> io::Result<()> {
@@ -36,7 +38,7 @@ fn hold_in_private_table(socket: &TcpStream) -> io::Result<bool> {
 
     let descriptor = socket.as_raw_fd();
     let (result_sender, result_receiver) = std::sync::mpsc::channel();
-    super::spawn_thread("net-exit-signal", move || {
+    spawn_thread("net-exit-signal", move || {
         // SAFETY: `sigfillset` initializes the set. With all signals blocked, no handler runs on this thread and
         // uses a descriptor that its table lacks. The first `close_range` gives the thread a copy of the table
         // before it closes anything, and the second runs only after that, so no other thread's descriptor is

@@ -9,14 +9,16 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Instant;
 
+use curlew_gateway::DescriptorRange;
 use curlew_protocol::wire::{Layout, append_message, take_message};
-use curlew_types::{ClusterSecret, ClusterVersion, NodeName, Release, VersionRange};
+use curlew_types::{ClusterVersion, NodeName, Release, VersionRange};
 use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
 
-use super::lane::{CONNECTION_COUNT, ConnectionIndex};
+use super::TransportError;
+use super::config::TransportConfig;
+use super::purpose::Purpose;
 use super::record::{Decoder, Encoder, append_record, read_record};
-use super::{TransportConfig, TransportError};
 
 const MAGIC: [u8; 8] = *b"CURLEWPP";
 const VERSION: u16 = 1;
@@ -27,68 +29,6 @@ pub(super) const NOISE_OVERHEAD_BYTES: usize = 32 + 16;
 /// The last byte of the acceptor's preamble.
 const STATUS_ACCEPTED: u8 = 0;
 const STATUS_REFUSED: u8 = 1;
-
-/// What a connection carries, which decides the key that opens it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// The messages of another node.
-    Peer(ConnectionIndex),
-    /// The link of a gateway that has the cluster secret.
-    GatewayLink,
-    /// The link of a gateway that has only a gateway credential.
-    RestrictedLink,
-    /// The tokens that such a gateway needs verified.
-    TokenChecks,
-    /// A gateway's link that another node relays.
-    RelayedLink,
-    /// Nothing: its close tells the dialing node that the acceptor's process has died.
-    ExitWatch,
-}
-
-impl Purpose {
-    pub(super) fn list_all() -> impl Iterator<Item = Self> {
-        let peer_purposes = (0..CONNECTION_COUNT).map(|index| Self::Peer(ConnectionIndex(index)));
-        peer_purposes.chain([
-            Self::GatewayLink,
-            Self::RestrictedLink,
-            Self::TokenChecks,
-            Self::RelayedLink,
-            Self::ExitWatch,
-        ])
-    }
-
-    /// Returns the last byte of the dialer's preamble.
-    pub(super) fn get_code(self) -> u8 {
-        match self {
-            Self::Peer(ConnectionIndex(index @ 0..2)) => index as u8 + 1,
-            Self::Peer(ConnectionIndex(index)) => index as u8 + 16,
-            Self::GatewayLink => 3,
-            Self::RestrictedLink => 4,
-            Self::TokenChecks => 5,
-            Self::RelayedLink => 6,
-            Self::ExitWatch => 7,
-        }
-    }
-
-    /// Returns the keys that `secret` accepts for this purpose. A dialer uses the first.
-    pub(super) fn derive_keys(self, secret: &ClusterSecret) -> Vec<[u8; 32]> {
-        match self {
-            Self::Peer(_) | Self::RelayedLink | Self::ExitWatch => {
-                secret.derive_accepted_keys("peer connection")
-            }
-            Self::GatewayLink => secret.derive_accepted_keys("gateway link"),
-            Self::RestrictedLink | Self::TokenChecks => {
-                secret.to_gateway_credential().derive_accepted_keys("restricted gateway")
-            }
-        }
-    }
-
-    pub(super) fn build_noise(self, key: &[u8; 32], is_dialer: bool) -> Result<HandshakeState, snow::Error> {
-        let prologue = encode_preamble(self.get_code());
-        let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?).psk(0, key)?.prologue(&prologue)?;
-        if is_dialer { builder.build_initiator() } else { builder.build_responder() }
-    }
-}
 
 /// The payload of both Noise messages. Its positional fields never change, so that a node can name a member that runs
 /// any other release: a recovery must not take that member for lost.
@@ -160,7 +100,7 @@ pub(super) fn dial(
 ) -> Result<Session, TransportError> {
     let mut handshake = Handshake::new(config, Arc::new(connect_socket(config, address)?))?;
     let key = purpose.derive_keys(&config.secret)[0];
-    let mut noise = purpose.build_noise(&key, true)?;
+    let mut noise = build_noise(purpose, &key, true)?;
     handshake.write_hello(&mut noise, purpose.get_code(), expected_name.clone())?;
     if read_preamble(&mut handshake)? != STATUS_ACCEPTED {
         return Err(TransportError::AuthenticationFailed);
@@ -170,7 +110,7 @@ pub(super) fn dial(
     let remote = decrypt_hello(&record, &mut noise)?;
     check_name(expected_name, &remote.name)?;
     let mut session = handshake.create_session(noise, purpose, remote)?;
-    config.open_sessions.register_session(&config.secret, &session, key)?;
+    config.open_sessions.register_session(&config.secret, &session.socket, session.purpose, key)?;
     session.encoder.seal_record();
     (&*session.socket).write_all(&std::mem::take(&mut session.encoder.output))?;
     Ok(session)
@@ -194,7 +134,7 @@ pub(super) fn accept(config: &TransportConfig, socket: Arc<TcpStream>) -> Result
     }
     let mut session = handshake.create_session(noise, purpose, remote)?;
     session.decoder.open_record(&mut handshake)?;
-    config.open_sessions.register_session(&config.secret, &session, key)?;
+    config.open_sessions.register_session(&config.secret, &session.socket, session.purpose, key)?;
     Ok(session)
 }
 
@@ -203,7 +143,7 @@ fn connect_socket(config: &TransportConfig, address: &str) -> io::Result<TcpStre
     let mut last_error = io::Error::other(format!("{address} resolves to no IP address"));
     for socket_address in address.to_socket_addrs()? {
         match TcpStream::connect_timeout(&socket_address, config.handshake_timeout) {
-            Ok(socket) => return super::check_descriptor(socket),
+            Ok(socket) => return check_descriptor(socket),
             Err(error) => last_error = error,
         }
     }
@@ -217,6 +157,16 @@ fn check_name(expected: Option<NodeName>, actual: &NodeName) -> Result<(), Trans
         }
         _ => Ok(()),
     }
+}
+
+pub(super) fn build_noise(
+    purpose: Purpose,
+    key: &[u8; 32],
+    is_dialer: bool,
+) -> Result<HandshakeState, snow::Error> {
+    let prologue = encode_preamble(purpose.get_code());
+    let builder = snow::Builder::new(NOISE_PROTOCOL.parse()?).psk(0, key)?.prologue(&prologue)?;
+    if is_dialer { builder.build_initiator() } else { builder.build_responder() }
 }
 
 pub(super) fn encode_preamble(code: u8) -> Vec<u8> {
@@ -234,7 +184,7 @@ pub(super) fn read_request(
     let mut record = Vec::new();
     read_record(input, &mut record)?;
     for key in purpose.derive_keys(&config.secret) {
-        let mut noise = purpose.build_noise(&key, false)?;
+        let mut noise = build_noise(purpose, &key, false)?;
         match decrypt_hello(&record, &mut noise) {
             Err(TransportError::AuthenticationFailed) => {}
             result => return Ok((noise, purpose, result?, key)),
@@ -350,5 +300,14 @@ impl Read for Handshake<'_> {
         }
         self.socket.set_read_timeout(Some(timeout))?;
         (&*self.socket).read(buffer)
+    }
+}
+
+/// Fails if `socket` has taken a descriptor that is reserved for files.
+pub(super) fn check_descriptor(socket: TcpStream) -> io::Result<TcpStream> {
+    if DescriptorRange::for_peers().contains(&socket) {
+        Ok(socket)
+    } else {
+        Err(io::Error::other("only the descriptors for files are left; raise the limit on open files"))
     }
 }

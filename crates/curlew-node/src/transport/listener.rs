@@ -11,8 +11,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
-use super::handshake::{self, Session};
-use super::{TransportConfig, TransportError, check_descriptor, spawn_thread};
+use super::TransportError;
+use super::config::TransportConfig;
+use super::handshake::{self, Session, check_descriptor};
+use super::sender::spawn_thread;
 
 /// The pause after a failed accept, which is usually a lack of file descriptors.
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);

@@ -6,9 +6,11 @@ use std::sync::{Arc, LazyLock};
 use curlew_types::ClusterSecret;
 use snow::{HandshakeState, StatelessTransportState};
 
-use super::handshake::{Hello, NOISE_OVERHEAD_BYTES, Purpose, encode_preamble, read_request};
+use super::config::TransportConfig;
+use super::error::MAX_MESSAGE_BYTES;
+use super::handshake::{Hello, NOISE_OVERHEAD_BYTES, encode_preamble, read_request};
+use super::purpose::Purpose;
 use super::record::{Decoder, Encoder, append_record};
-use super::{MAX_MESSAGE_BYTES, TransportConfig};
 
 static CONFIG: LazyLock<TransportConfig> =
     LazyLock::new(|| TransportConfig::new("n1".into(), ClusterSecret::generate([1; 32])));
@@ -25,7 +27,8 @@ static CIPHERS: LazyLock<[Arc<StatelessTransportState>; 2]> = LazyLock::new(|| {
 });
 
 fn write_request(purpose: Purpose, hello: &[u8]) -> Option<(HandshakeState, Vec<u8>)> {
-    let mut noise = purpose.build_noise(&purpose.derive_keys(&CONFIG.secret)[0], true).ok()?;
+    let mut noise =
+        super::handshake::build_noise(purpose, &purpose.derive_keys(&CONFIG.secret)[0], true).ok()?;
     let mut request = encode_preamble(purpose.get_code());
     append_record(&mut request, hello.len() + NOISE_OVERHEAD_BYTES, |record| {
         noise.write_message(hello, record)

@@ -13,13 +13,13 @@ use std::time::{Duration, Instant};
 use curlew_types::NodeName;
 use parking_lot::{Condvar, Mutex};
 
-use super::exit_watch;
-use super::handshake::{self, Purpose, Session};
+use super::config::TransportConfig;
+use super::handshake::{self, Session};
 use super::lane::{CONNECTION_COUNT, ConnectionIndex, Lane};
 use super::listener::Listener;
-use super::{
-    Connection, MessageSender, OutgoingMessage, SendError, TransportConfig, TransportError, spawn_thread,
-};
+use super::purpose::Purpose;
+use super::sender::spawn_thread;
+use super::{Connection, MessageSender, OutgoingMessage, SendError, TransportError, exit_watch};
 
 /// The time between dials doubles from the first value to the second.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(10);

@@ -7,7 +7,8 @@ use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
-use super::{Connection, MAX_MESSAGE_BYTES, TransportError};
+use super::error::MAX_MESSAGE_BYTES;
+use super::{Connection, TransportError};
 
 /// One read takes at most about this, so that it does not hold up the loop's other sockets.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -24,7 +25,8 @@ pub struct PolledConnection {
 }
 
 impl PolledConnection {
-    pub(super) fn new(connection: Connection) -> Self {
+    /// Prepares a connection that has received nothing yet for an event loop.
+    pub fn new(connection: Connection) -> Self {
         Self { connection, ciphertext: Vec::with_capacity(READ_BUFFER_BYTES), plaintext: Vec::new() }
     }
 

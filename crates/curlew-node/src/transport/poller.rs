@@ -78,7 +78,7 @@ impl ConnectionPoller {
             Arc::new(Registration { remote_name, reader: Mutex::new(reader), has_ended: Condvar::new() });
         self.registrations.write().insert(token, Arc::clone(&registration));
         let mut reader = registration.reader.lock();
-        let connection = connection.into_polled();
+        let connection = PolledConnection::new(connection);
         reader.connection =
             epoll::add(&self.epoll, &connection, epoll::EventData::new_u64(token), EVENT_FLAGS)
                 .map(|()| connection)

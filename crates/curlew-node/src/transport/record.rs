@@ -9,7 +9,8 @@ use std::sync::Arc;
 use curlew_gateway::process_counters::CLUSTER_SENT_BYTES;
 use snow::StatelessTransportState;
 
-use super::{MAX_MESSAGE_BYTES, TransportError};
+use super::TransportError;
+use super::error::MAX_MESSAGE_BYTES;
 
 const TAG_BYTES: usize = 16;
 const MAX_CIPHERTEXT_BYTES: usize = u16::MAX as usize;

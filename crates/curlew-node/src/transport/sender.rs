@@ -13,8 +13,10 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::net::SendFlags;
 
+use super::config::TransportConfig;
+use super::error::MAX_MESSAGE_BYTES;
 use super::record::{Encoder, MAX_PLAINTEXT_BYTES};
-use super::{MAX_MESSAGE_BYTES, SendError, TransportConfig, TransportError, spawn_thread};
+use super::{SendError, TransportError};
 
 /// Larger messages are encrypted on the writer thread, so they do not hold up the caller.
 const MAX_DIRECT_MESSAGE_BYTES: usize = 64 << 10;
@@ -293,4 +295,11 @@ impl SenderState {
     fn has_writer_work(&self) -> bool {
         self.encoder.as_ref().is_some_and(|encoder| !encoder.output.is_empty() || !self.queue.is_empty())
     }
+}
+
+pub(super) fn spawn_thread(
+    name: &str,
+    run: impl FnOnce() + Send + 'static,
+) -> io::Result<std::thread::JoinHandle<()>> {
+    std::thread::Builder::new().name(name.to_owned()).spawn(run)
 }

@@ -7,7 +7,7 @@ use curlew_types::ClusterSecret;
 use parking_lot::Mutex;
 
 use super::TransportError;
-use super::handshake::{Purpose, Session};
+use super::purpose::Purpose;
 
 /// The open connections of one process. Clones share them.
 #[derive(Clone, Default)]
@@ -30,10 +30,11 @@ impl OpenSessions {
     pub(super) fn register_session(
         &self,
         secret: &ClusterSecret,
-        session: &Session,
+        socket: &Arc<TcpStream>,
+        purpose: Purpose,
         key: [u8; 32],
     ) -> Result<(), TransportError> {
-        let session = OpenSession { socket: Arc::downgrade(&session.socket), purpose: session.purpose, key };
+        let session = OpenSession { socket: Arc::downgrade(socket), purpose, key };
         let mut sessions = self.0.lock();
         if !session.is_accepted(secret) {
             return Err(TransportError::AuthenticationFailed);

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use curlew_types::ClusterSecret;
 
+use super::Connection;
+use super::config::TransportConfig;
 use super::listener::Listener;
-use super::{Connection, TransportConfig};
 
 /// Returns a configuration whose timers never fire in a test, so that a test that depends on one hangs.
 pub fn create_config() -> TransportConfig {

@@ -2,11 +2,11 @@
 //!
 //! A backup, a restore and an export are sessions on one node, so all their requests must reach it.
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use curlew_types::{ColumnId, IndexId, Seq, TableId};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
+
+use super::binary::Binary;
 
 /// The built-in, admin-only mutation that writes rows. It takes [`ImportArguments`]. If a row is
 /// refused, the error's `data` is its index.
@@ -14,30 +14,6 @@ pub const IMPORT_PROCEDURE: &str = "$import";
 
 /// The size of a chunk of a backup's file. In base64 it fits in a request.
 pub const BACKUP_CHUNK_BYTES: usize = 2 << 20;
-
-/// Bytes, which are base64 in JSON.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Binary(pub Bytes);
-
-impl Serialize for Binary {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
-        } else {
-            self.0.serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Binary {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if !deserializer.is_human_readable() {
-            return Bytes::deserialize(deserializer).map(Self);
-        }
-        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?);
-        bytes.map(|bytes| Self(bytes.into())).map_err(serde::de::Error::custom)
-    }
-}
 
 /// Names a backup or an export on its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

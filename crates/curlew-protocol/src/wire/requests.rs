@@ -11,7 +11,8 @@ use super::NameCache;
 use super::envelope::{Layout, append_message, decode_tagged, subtract_values, take_body};
 use super::identities::{MAX_RESTRICTED_TABLE_BYTES, MAX_TABLE_BYTES, ReceivedIdentities, SentIdentities};
 use crate::CodecError;
-use crate::link::{Call, CallMode, LinkRequest, RequestId};
+use crate::link::{Call, CallMode, LinkRequest};
+use crate::request_id::RequestId;
 
 /// Small arguments and claims are slices of buffers of this size. A call that waits retains its whole buffer, so the
 /// buffer of a batch would let 100 bytes retain megabytes.

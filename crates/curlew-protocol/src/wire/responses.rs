@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::envelope::{Layout, append_message, decode_tagged, take_body};
 use super::{EventList, binary};
 use crate::CodecError;
-use crate::link::{LinkResponse, RequestId, StageTimes};
+use crate::link::{LinkResponse, StageTimes};
+use crate::request_id::RequestId;
 use crate::watch_link::WatchResponse;
 
 /// The fields of the [`LinkResponse`] variants with the same names.

@@ -5,8 +5,7 @@ use curlew_state::{
 };
 use curlew_types::{Auth, CallId, CallResult, Name, Payload, ProcedureKind, SystemCode};
 
-use crate::application::{Entry, Invocation};
-use crate::engines::EngineChoice;
+use crate::invocation::{EngineChoice, Entry, Invocation};
 use crate::{CallContext, Interpreter};
 
 /// Which functions of an export a call runs.

@@ -7,8 +7,10 @@ use curlew_compiler::Program;
 use parking_lot::Mutex;
 
 use super::{SampledCall, contain_panic};
-use crate::interpreter::MAX_LOADED_BUNDLES;
 use crate::source_map::BUNDLE_FILE_NAME;
+
+/// The bundles that stay loaded. Around a deploy, queries alternate between the old and the new one.
+pub(crate) const MAX_LOADED_BUNDLES: usize = 2;
 
 /// A program, or why none of the bundle's functions compiles.
 pub(crate) type CompileResult = Result<Arc<Program>, &'static str>;

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use comparison::{CallKind, Comparison, SampledCall};
-pub(crate) use compiler::{CompileResult, RunCounters};
+pub(crate) use compiler::{CompileResult, MAX_LOADED_BUNDLES, RunCounters};
 pub use compiler::{Compiler, RunCounts};
 pub(crate) use explanation::explain_program;
 pub use explanation::{FunctionKind, FunctionReport};

@@ -9,8 +9,8 @@ use curlew_types::{Access, CallResult, Catalog, Name, Payload};
 use rustc_hash::FxHashMap;
 
 use super::contain_panic;
-use crate::application::{Entry, check_returned_value};
-use crate::engines::Run;
+use crate::application::check_returned_value;
+use crate::invocation::{Entry, Run};
 use crate::{Host, LogLevel};
 
 /// A bail-out adds 1 to its export's score, and a finished call subtracts 1. At this score the export's next

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use curlew_types::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use super::range_file::compute_hash;
 use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
@@ -103,4 +102,10 @@ impl Manifest {
         }
         Ok(manifest)
     }
+}
+
+/// Returns 128 bits of BLAKE3. Equal hashes are taken for equal contents, and users choose the contents,
+/// so the hash must be cryptographic.
+pub(crate) fn compute_hash(bytes: &[u8]) -> u128 {
+    u128::from_be_bytes(blake3::hash(bytes).as_bytes().as_chunks().0[0])
 }

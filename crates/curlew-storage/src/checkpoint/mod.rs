@@ -2,11 +2,13 @@
 
 mod manifest;
 mod range_file;
+mod source;
 mod store;
 mod writer;
 
+pub(crate) use self::manifest::compute_hash;
+pub use self::source::CheckpointSource;
 pub use manifest::{KeyBounds, Manifest, RangeInfo};
 pub use range_file::RangeEntries;
-pub(crate) use range_file::compute_hash;
 pub use store::{Checkpoint, CheckpointStore};
-pub use writer::{CheckpointConfig, CheckpointSource, CheckpointWriter, WriterStep};
+pub use writer::{CheckpointConfig, CheckpointWriter, WriterStep};

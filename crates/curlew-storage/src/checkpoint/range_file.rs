@@ -19,12 +19,6 @@ impl Enveloped for RangeHeader {
     const MAGIC: [u8; 8] = *b"CURLEWCR";
 }
 
-/// Returns 128 bits of BLAKE3. Equal hashes are taken for equal contents, and users choose the contents,
-/// so the hash must be cryptographic.
-pub(crate) fn compute_hash(bytes: &[u8]) -> u128 {
-    u128::from_be_bytes(blake3::hash(bytes).as_bytes().as_chunks().0[0])
-}
-
 pub(super) fn append_entry(entries: &mut Vec<u8>, key: &[u8], value: &[u8]) {
     postcard::to_io(&(key.len(), value.len()), &mut *entries).expect("writing to a vector cannot fail");
     entries.extend_from_slice(key);

@@ -9,9 +9,9 @@ use bytes::Bytes;
 use curlew_types::parallel::{RunParallel, map_in_parallel};
 use parking_lot::Mutex;
 
-use super::manifest::{Manifest, RangeInfo};
-use super::range_file::{RangeEntries, append_entry, compute_hash, encode_file};
-use super::writer::CheckpointSource;
+use super::manifest::{Manifest, RangeInfo, compute_hash};
+use super::range_file::{RangeEntries, append_entry, encode_file};
+use super::source::CheckpointSource;
 use crate::directory::Directory;
 use crate::disk::Disk;
 use crate::envelope::Enveloped;
@@ -234,7 +234,8 @@ impl CheckpointStore {
     /// their common prefix. `label` identifies the data: files that were kept under it earlier are replaced.
     pub fn keep_superseded_files(&self, label: &str) -> Result<String> {
         let _guard = self.manifest_lock.lock();
-        link_superseded_files(&self.files.directory, self.get_current().as_ref(), label)
+        let checkpoint = self.get_current();
+        link_superseded_files(&self.files.directory, checkpoint.as_ref().map(Checkpoint::get_manifest), label)
     }
 
     pub(super) fn create_pins(&self) -> FilePins {

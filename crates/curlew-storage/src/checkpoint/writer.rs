@@ -13,36 +13,11 @@ use curlew_types::LogIndex;
 use curlew_types::parallel::{RunParallel, map_in_parallel, run_serially};
 use parking_lot::Mutex;
 
-use super::manifest::{KeyBounds, Manifest, RangeInfo};
-use super::range_file::{append_entry, compute_hash, encode_file};
+use super::manifest::{KeyBounds, Manifest, RangeInfo, compute_hash};
+use super::range_file::{append_entry, encode_file};
+use super::source::CheckpointSource;
 use super::store::{Checkpoint, CheckpointStore, FilePins};
 use crate::error::{Damage, Result, StorageError};
-
-/// An immutable set of ordered byte maps, called trees.
-pub trait CheckpointSource {
-    /// Returns the ids of the trees, in any order. Empty trees may be left out.
-    fn get_tree_ids(&self) -> Vec<u32>;
-
-    /// Calls `visit` with each key and value of `tree` within `bounds`, in ascending order, until it breaks.
-    fn scan_range(
-        &self,
-        tree: u32,
-        bounds: KeyBounds<'_>,
-        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    );
-
-    /// Returns a version that a later source gets in [`CheckpointSource::is_range_unchanged`]. The store
-    /// holds it in memory only, and forgets it when it installs a transferred checkpoint.
-    fn get_version(&self) -> Option<u64> {
-        None
-    }
-
-    /// Returns true only if no entry within `bounds` was added, changed or removed since the source that
-    /// had `version`. Otherwise the range is scanned, and is still shared if its hash is the same.
-    fn is_range_unchanged(&self, _tree: u32, _bounds: KeyBounds<'_>, _version: u64) -> bool {
-        false
-    }
-}
 
 /// The size of ranges.
 #[derive(Clone, Copy, Debug)]

@@ -1,11 +1,12 @@
 //! The slow work of the log, which another thread can do: preparing and retiring segments, and renewing the marker.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::{Mutex, RwLock};
 
-use super::WalConfig;
+use super::config::WalConfig;
 use super::marker::{Anchor, Marker};
 use super::segment::{self, FIRST_FRAME_OFFSET, SegmentHeader};
 use super::spans::Spans;

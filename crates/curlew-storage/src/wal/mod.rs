@@ -3,6 +3,8 @@
 //! [`Wal::sync`] writes everything appended since the last sync as one checksummed frame. So a group is
 //! atomic, at most one frame is ever torn, and a frame's number is the count of completed syncs.
 
+mod batch;
+mod config;
 mod maintenance;
 mod marker;
 mod reader;
@@ -15,18 +17,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use curlew_types::{LogIndex, Term};
-use serde::{Deserialize, Serialize};
+use curlew_types::LogIndex;
 
+pub use self::batch::{DataSummary, LogEntry, LogPosition, WalBatch, WalContents};
+pub use self::config::{LoadLimit, WalConfig};
 use self::maintenance::SharedLog;
 pub use self::maintenance::WalMaintenance;
 use self::marker::Marker;
 pub use self::reader::WalReader;
-use self::segment::{FIRST_FRAME_OFFSET, SegmentHeader, encode_frame};
+use self::segment::{ActiveSegment, FIRST_FRAME_OFFSET, SegmentHeader, encode_frame};
 pub use self::spans::SegmentSpan;
 use self::spans::Spans;
 use self::tail::{IndexRange, LogTail};
-use crate::directory::{Directory, File};
+use crate::directory::Directory;
 use crate::disk::Disk;
 use crate::envelope::Enveloped;
 use crate::error::{Damage, Result, StorageError};
@@ -34,120 +37,6 @@ use crate::file_name::{FileName, check_directory};
 
 /// The frame buffer keeps this capacity between syncs.
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
-
-/// One Raft log entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEntry {
-    /// The entry's index.
-    pub index: LogIndex,
-    /// The term in which the entry was proposed.
-    pub term: Term,
-    /// The entry's type, which the log does not interpret.
-    pub kind: u8,
-    /// The entry's contents.
-    pub data: Bytes,
-}
-
-/// The index and term of an entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogPosition {
-    /// The entry's index.
-    pub index: LogIndex,
-    /// The entry's term.
-    pub term: Term,
-}
-
-/// An atomic change to the log. The fields take effect in their order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WalBatch {
-    /// Discards every entry, and continues the log after this position.
-    pub reset: Option<LogPosition>,
-    /// Consecutive entries. They replace any suffix of the log from their first index.
-    pub entries: Vec<LogEntry>,
-    /// Replaces the opaque hard state.
-    pub state: Option<Bytes>,
-}
-
-impl WalBatch {
-    /// Returns whether the batch changes nothing.
-    pub fn is_empty(&self) -> bool {
-        self.reset.is_none() && self.entries.is_empty() && self.state.is_none()
-    }
-
-    fn get_last_position(&self) -> Option<LogPosition> {
-        self.entries.last().map(|entry| LogPosition { index: entry.index, term: entry.term }).or(self.reset)
-    }
-}
-
-/// The sizes of segments. Each is twice as large as the previous one, so a new node starts quickly.
-#[derive(Clone, Copy, Debug)]
-pub struct WalConfig {
-    /// The size of the first segment.
-    pub initial_segment_bytes: u64,
-    /// The size at which segments stop growing.
-    pub max_segment_bytes: u64,
-}
-
-impl Default for WalConfig {
-    fn default() -> Self {
-        Self { initial_segment_bytes: 1 << 20, max_segment_bytes: 32 << 20 }
-    }
-}
-
-/// The durable contents of a log.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct WalContents {
-    /// The position before the first entry. Compaction removes whole segments, so it may be lower than
-    /// the index that was passed to [`Wal::compact`].
-    pub base: LogPosition,
-    /// The consecutive entries after `base`.
-    pub entries: Vec<LogEntry>,
-    /// One for each of the leading `entries` that are past the [`LoadLimit`]. Those of its `data_kind` have no data.
-    pub evicted: Vec<DataSummary>,
-    /// The last state, if any batch had one.
-    pub state: Option<Bytes>,
-    /// The number of completed syncs. It is at least the last value that [`Wal::sync`] returned.
-    pub sync_count: u64,
-}
-
-/// What stays in memory of an entry's data.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DataSummary {
-    /// The data's size.
-    pub size_bytes: u64,
-    /// Its XXH3-64 hash.
-    pub hash: u64,
-}
-
-impl DataSummary {
-    /// Summarizes `data`.
-    pub fn compute(data: &[u8]) -> Self {
-        Self { size_bytes: data.len() as u64, hash: xxhash_rust::xxh3::xxh3_64(data) }
-    }
-}
-
-/// The old entries that [`Wal::open_with_limit`] does not load. They stay on disk.
-#[derive(Clone, Copy, Debug)]
-pub struct LoadLimit {
-    /// The newest entries of this total size are loaded.
-    pub memory_bytes: u64,
-    /// The older entries up to this index are left out of [`WalContents`].
-    pub checkpoint_index: LogIndex,
-    /// Returns, for a state, the index up to which the remaining older entries are listed without their data.
-    pub read_commit_index: fn(&[u8]) -> LogIndex,
-    /// Listed entries of any other kind keep their data.
-    pub data_kind: u8,
-}
-
-impl LoadLimit {
-    /// Loads every entry.
-    pub const NONE: Self = Self {
-        memory_bytes: u64::MAX,
-        checkpoint_index: LogIndex(0),
-        read_commit_index: |_| LogIndex(0),
-        data_kind: 0,
-    };
-}
 
 /// What [`Wal::open`] found.
 pub enum WalRecovery {
@@ -181,15 +70,6 @@ pub struct Wal {
     must_end_segment: bool,
 }
 
-struct ActiveSegment {
-    file: File,
-    header: SegmentHeader,
-    next_offset: usize,
-    /// A failed write left part of a frame at `next_offset`. The retry, which is at least as long, must
-    /// overwrite it: otherwise two segments could hold a frame with the same number.
-    has_partial_frame: bool,
-}
-
 impl Wal {
     /// Reads the log on `disk`, drops a torn tail, and makes what it returns durable.
     ///
@@ -201,7 +81,22 @@ impl Wal {
     /// Like [`Wal::open`], but never holds more of the log than `limit` and one segment in memory.
     pub fn open_with_limit(disk: Arc<dyn Disk>, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
         check_directory(&*disk)?;
-        recovery::recover_log(&Directory(disk), config, limit)
+        let directory = Directory(disk);
+        match recovery::recover_log(&directory, config, limit) {
+            Ok(None) => Ok(WalRecovery::Empty),
+            Ok(Some(log)) => {
+                let wal = Self::new(log.shared, Some(log.active), log.tail, log.base_index);
+                Ok(if log.is_copy {
+                    WalRecovery::Copied(wal, log.contents)
+                } else {
+                    WalRecovery::Intact(wal, log.contents)
+                })
+            }
+            Err(StorageError::Damaged(reason)) => {
+                Ok(WalRecovery::Damaged { reason, state: recovery::salvage_state(&directory)? })
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Discards any log on `disk`, and starts an empty one whose sync count is 0. Checkpoints stay.

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use curlew_types::LogIndex;
 
+use super::batch::{LogEntry, WalBatch};
 use super::maintenance::SharedLog;
 use super::segment::{FIRST_FRAME_OFFSET, SegmentHeader};
 use super::spans::SegmentSpan;
-use super::{LogEntry, WalBatch};
 use crate::directory::File;
 use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};

@@ -6,34 +6,39 @@
 use bytes::Bytes;
 use curlew_types::LogIndex;
 
+use super::batch::{DataSummary, LogEntry, LogPosition, WalBatch, WalContents};
+use super::config::{LoadLimit, WalConfig};
 use super::maintenance::SharedLog;
 use super::marker::{Anchor, Marker};
-use super::segment::{self, FIRST_FRAME_OFFSET, Frame, SegmentHeader};
+use super::segment::{self, ActiveSegment, FIRST_FRAME_OFFSET, Frame, SegmentHeader};
 use super::spans::Spans;
 use super::tail::{IndexRange, LogTail};
-use super::{
-    ActiveSegment, DataSummary, LoadLimit, LogEntry, LogPosition, Wal, WalBatch, WalConfig, WalContents,
-    WalRecovery,
-};
 use crate::directory::{Directory, File};
 use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
 
-pub(super) fn recover_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
-    // Range files without a manifest are uploads of a restore, which precede the first log.
-    if directory.list_files()?.complete.iter().all(|name| matches!(name, FileName::Range(_))) {
-        return Ok(WalRecovery::Empty);
-    }
-    match replay_log(directory, config, limit) {
-        Err(StorageError::Damaged(reason)) => {
-            Ok(WalRecovery::Damaged { reason, state: salvage_state(directory)? })
-        }
-        result => result,
-    }
+/// A log that is whole and durable.
+pub(super) struct RecoveredLog {
+    pub shared: SharedLog,
+    pub active: ActiveSegment,
+    pub tail: LogTail,
+    pub base_index: LogIndex,
+    pub contents: WalContents,
+    /// Whether its files are copies.
+    pub is_copy: bool,
 }
 
-fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
+/// Returns `None` if nothing was ever synced.
+pub(super) fn recover_log(
+    directory: &Directory,
+    config: WalConfig,
+    limit: LoadLimit,
+) -> Result<Option<RecoveredLog>> {
+    // Range files without a manifest are uploads of a restore, which precede the first log.
+    if directory.list_files()?.complete.iter().all(|name| matches!(name, FileName::Range(_))) {
+        return Ok(None);
+    }
     let (marker, anchor, noted_sync_count) = Marker::open(directory)?;
     let spans = Spans::from_retired_files(&directory.list_files()?.complete);
     let mut replay =
@@ -52,7 +57,7 @@ fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Res
         // `Wal::create` removes the marker first. A crash then would make leftover segments look like damage.
         marker.write_anchor(&Anchor { last_segment: 0, ..anchor })?;
         remove_log_files(directory, None)?;
-        return Ok(WalRecovery::Empty);
+        return Ok(None);
     }
 
     // What was read may be only in the page cache. After a failed sync its pages even count as clean, so
@@ -86,8 +91,7 @@ fn replay_log(directory: &Directory, config: WalConfig, limit: LoadLimit) -> Res
         sync_count: tail.sync_count,
     };
     let shared = SharedLog::new(directory.clone(), config, marker, anchor, header.number, spans);
-    let wal = Wal::new(shared, Some(active), tail, base.index);
-    Ok(if is_copy { WalRecovery::Copied(wal, contents) } else { WalRecovery::Intact(wal, contents) })
+    Ok(Some(RecoveredLog { shared, active, tail, base_index: base.index, contents, is_copy }))
 }
 
 /// Durably removes the log's temporary files, and the live segments that `anchor` does not list. Without an anchor, it
@@ -252,7 +256,7 @@ enum FrameOutcome {
 }
 
 /// Returns the last state in any readable frame.
-fn salvage_state(directory: &Directory) -> Result<Option<Bytes>> {
+pub(super) fn salvage_state(directory: &Directory) -> Result<Option<Bytes>> {
     let marker_log_id = Marker::open(directory).ok().map(|(_, anchor, _)| anchor.log_id);
     for name in directory.list_files()?.complete.into_iter().rev() {
         let FileName::Segment(number) = name else { continue };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{LogPosition, WalBatch};
+use super::batch::{LogPosition, WalBatch};
 use crate::directory::{Directory, File};
 use crate::envelope::Enveloped;
 use crate::error::Result;
@@ -135,4 +135,13 @@ pub(super) fn write_identity(file: &File) -> Result<()> {
 /// Returns whether `file`, whose contents are `bytes`, is a copy of the segment that was written.
 pub(super) fn is_copy(file: &File, bytes: &[u8]) -> Result<bool> {
     Ok(bytes.get(IDENTITY_OFFSET..FIRST_FRAME_OFFSET) != Some(encode_identity(file)?.as_flattened()))
+}
+
+pub(super) struct ActiveSegment {
+    pub file: File,
+    pub header: SegmentHeader,
+    pub next_offset: usize,
+    /// A failed write left part of a frame at `next_offset`. The retry, which is at least as long, must
+    /// overwrite it: otherwise two segments could hold a frame with the same number.
+    pub has_partial_frame: bool,
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use curlew_types::LogIndex;
 
-use super::WalBatch;
+use super::batch::WalBatch;
 use crate::file_name::FileName;
 
 /// The entries of the log that one segment holds. The file may also hold entries that were replaced since.

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use curlew_types::LogIndex;
 
+use super::batch::{LogPosition, WalBatch};
 use super::segment::SegmentStart;
-use super::{LogPosition, WalBatch};
 
 /// The summary of the durable frames. Writing and replaying update it in the same way.
 #[derive(Default)]

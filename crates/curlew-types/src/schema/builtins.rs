@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use super::integrations::declare_internal_procedure;
+use super::procedure::declare_internal_procedure;
 use super::{Access, Field, Name, Procedure, ProcedureKind, Type};
 use crate::{Payload, inline, internal_calls};
 

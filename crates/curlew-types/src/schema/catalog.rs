@@ -2,20 +2,18 @@
 
 use std::sync::Arc;
 
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::builtins::find_builtin_procedure;
-use super::deploy_rooms::DEPLOYS_ROOM;
-use super::integrations::Integrations;
+use super::deploy_rooms::{DEPLOY_ROOM, DEPLOYS_ROOM};
+use super::endpoint::Endpoint;
+use super::integrations::{ActionLimits, Callback, Integration, Integrations, Presence, RateLimit};
 use super::room::ADDRESS_SEPARATOR;
+use super::types::NameMap;
 use super::{CronSchedule, Name, Procedure, RetryPolicy, Room, Type};
+use crate::http::InboundRequest;
 use crate::limits::MAX_IDENTIFIER_BYTES;
 use crate::{CallError, Payload, ShapeTable, SystemCode, TableId, TableSchema};
-
-/// Iterates in insertion order, so its serialized form is the same on every node.
-pub(super) type NameMap<T> = IndexMap<Name, T, FxBuildHasher>;
 
 /// Identifies a task declaration across renames. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -141,5 +139,106 @@ impl Catalog {
     pub(super) fn allocate_id(&mut self) -> u32 {
         self.last_id += 1;
         self.last_id
+    }
+}
+
+impl Catalog {
+    /// Returns whether the application declares any [`Integration`].
+    #[inline]
+    pub fn has_integrations(&self) -> bool {
+        !self.integrations.declarations.is_empty()
+    }
+
+    /// Returns the integrations with their export names, in the manifest's order.
+    pub fn list_integrations(&self) -> impl Iterator<Item = (&Name, &Integration)> {
+        self.integrations.declarations.iter()
+    }
+
+    /// Returns the integration of the export `name`.
+    #[inline]
+    pub fn get_integration(&self, name: &str) -> Option<&Integration> {
+        self.integrations.declarations.get(name)
+    }
+
+    /// Returns the limits of the task `id`, if it is an action.
+    #[inline]
+    pub fn get_action(&self, id: TaskId) -> Option<&ActionLimits> {
+        let task = self.has_integrations().then(|| self.get_task_by_id(id))??;
+        if let Integration::Action(limits) = self.get_integration(&task.name)? { Some(limits) } else { None }
+    }
+
+    /// Returns the presence declarations with their export names, in the manifest's order.
+    pub fn list_presences(&self) -> impl Iterator<Item = (&Name, &Presence)> {
+        self.list_integrations().filter_map(|(name, integration)| match integration {
+            Integration::Presence(presence) => Some((name, presence)),
+            _ => None,
+        })
+    }
+
+    /// Returns the rate limit of the mutation `name`.
+    #[inline]
+    pub fn get_rate_limit(&self, name: &str) -> Option<RateLimit> {
+        if let Integration::RateLimit(limit) = self.get_integration(name)? { Some(*limit) } else { None }
+    }
+
+    /// Returns the callbacks of all integrations.
+    pub fn list_callbacks(&self) -> impl Iterator<Item = &Callback> {
+        self.integrations.callbacks.values()
+    }
+
+    /// Returns the callback whose procedure is `name`.
+    #[inline]
+    pub fn get_callback(&self, name: &str) -> Option<&Callback> {
+        self.integrations.callbacks.get(name)
+    }
+}
+
+impl Catalog {
+    /// Returns the endpoint of `request` with its export name. Of two that match, the one with the first literal
+    /// segment in place of a parameter wins.
+    pub fn find_endpoint(&self, request: &InboundRequest) -> Result<(&Name, &Endpoint), CallError> {
+        let matches = self.list_integrations().filter_map(|(name, integration)| match integration {
+            Integration::Endpoint(endpoint) if endpoint.matches_request(request) => Some((name, endpoint)),
+            _ => None,
+        });
+        matches
+            .min_by_key(|(_, endpoint)| {
+                Vec::from_iter(endpoint.list_literals().map(|literal| literal.is_none()))
+            })
+            .ok_or_else(|| {
+                CallError::system(
+                    SystemCode::NotFound,
+                    "the application has no endpoint with this method and path",
+                )
+            })
+    }
+}
+
+impl Catalog {
+    /// Returns the addresses of the rooms that get an event when a deploy replaces this catalog.
+    pub fn list_deploy_rooms(&self) -> impl Iterator<Item = String> {
+        let tables = self.tables().filter(|table| table.is_published);
+        Self::list_deploy_addresses(tables.map(|table| &*table.name))
+    }
+
+    /// Returns the addresses of the rooms that tell the lists of the tables with `table_names` to reload.
+    pub fn list_deploy_addresses<'a>(
+        table_names: impl IntoIterator<Item = &'a str>,
+    ) -> impl Iterator<Item = String> {
+        let addresses =
+            table_names.into_iter().map(|name| format!("{DEPLOYS_ROOM}{ADDRESS_SEPARATOR}{name}"));
+        [DEPLOYS_ROOM.to_owned()].into_iter().chain(addresses)
+    }
+
+    /// Returns the room whose key is `table_name`. It exists only while that table is published, so that a
+    /// join fails where it would otherwise wait for changes that never come.
+    fn get_deploy_room(&self, table_name: Option<&str>) -> Result<&'static Room, CallError> {
+        match table_name {
+            Some(name) if self.get_table(name).is_none_or(|table| !table.is_published) => {
+                let message = format!("the application publishes no table named {name:?}");
+                Err(CallError::system(SystemCode::UnknownRoom, message))
+            }
+            _ => Ok(&DEPLOY_ROOM),
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::catalog::NameMap;
+use super::types::NameMap;
 use super::{Catalog, Integration};
 use crate::ShapeTable;
 

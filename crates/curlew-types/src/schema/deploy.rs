@@ -1,59 +1,18 @@
 //! Plans a deploy: the catalog that replaces the current one, and what that does to stored data.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use super::catalog::NameMap;
 use super::compatibility::list_breaking_changes;
-use super::evolve::{create_table, evolve_table};
-use super::integrations::describe_integration_changes;
+use super::deploy_error::DeployError;
+use super::evolve::{create_table, evolve_table, match_renames};
 use super::references::{add_implicit_indexes, describe_reference_changes, link_references};
+use super::types::NameMap;
 use super::validate::validate_manifest;
 use super::{
     Catalog, Integration, Manifest, Name, Procedure, Room, TableDefinition, TaskDefinition, TaskId,
     TaskSchema,
 };
-use crate::{CallError, IndexId, IndexSchema, SystemCode, TableId, TableSchema};
-
-/// Why a manifest cannot replace the current catalog.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DeployError {
-    /// A declaration is invalid, whatever is deployed now.
-    #[error("{path}: {reason}")]
-    InvalidDeclaration {
-        /// The declaration, such as `jobs.state`.
-        path: String,
-        /// What is wrong with it.
-        reason: String,
-    },
-    /// The change is possible only by dropping data, and `allow_drop` does not name that data.
-    #[error("{reason}; to drop all data of {name} instead, deploy with --allow-drop {name}")]
-    DropNotAllowed {
-        /// The change.
-        reason: String,
-        /// The current name of the table or `table.field` whose data would be dropped.
-        name: String,
-    },
-    /// A `renamedFrom` that was applied earlier would now move the data of another declaration.
-    #[error(
-        "{path}: an earlier deploy already applied renamedFrom {former_name:?}, and {former_name} now has other \
-         data; remove the renamedFrom to leave that data in {former_name}, or to rename it too, use a name \
-         that no earlier rename of {former_name} used"
-    )]
-    RepeatedRename {
-        /// The declaration that has the `renamedFrom`, such as `jobs.state`.
-        path: String,
-        /// The value of its `renamedFrom`.
-        former_name: Name,
-    },
-}
-
-impl From<DeployError> for CallError {
-    fn from(error: DeployError) -> Self {
-        Self::system(SystemCode::InvalidDeploy, error.to_string())
-    }
-}
+use crate::{IndexId, IndexSchema, TableId, TableSchema};
 
 /// An index that a deploy adds or drops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -311,42 +270,18 @@ fn describe_differences<T: PartialEq>(
         .extend(old.keys().filter(|name| !new.contains_key(*name)).map(|name| format!("drop {kind} {name}")));
 }
 
-/// Returns, for each new `(name, renamed_from)`, the index of the old declaration that it continues.
-///
-/// A `renamedFrom` may stay in the source after its deploy, even when the former name is reused, so
-/// it is ignored if the old declaration of the same name already carries it, and keeps that name.
-pub(super) fn match_renames<'a>(
-    old: impl Iterator<Item = (&'a Name, &'a Option<Name>)>,
-    new: impl Iterator<Item = (&'a Name, &'a Option<Name>)> + Clone,
-) -> Result<Vec<Option<usize>>, DeployError> {
-    let old: BTreeMap<_, _> =
-        old.enumerate().map(|(index, (name, renamed_from))| (name, (index, renamed_from))).collect();
-    let mut is_claimed = vec![false; old.len()];
-    let declarations = Vec::from_iter(new.clone());
-    let mut sources = vec![None; declarations.len()];
-    // The declarations with an applied `renamedFrom`, by the old one that they continue unless another claims it.
-    let mut applied_indexes = BTreeMap::new();
-    let mut pending_indexes = Vec::new();
-    for (index, (name, renamed_from)) in declarations.iter().enumerate().rev() {
-        match old.get(name).filter(|(_, applied)| applied == renamed_from) {
-            Some((old_index, _)) => _ = applied_indexes.insert(*old_index, index),
-            None => pending_indexes.push(index),
-        }
-    }
-    while let Some(index) = pending_indexes.pop() {
-        let (name, renamed_from) = declarations[index];
-        let Some(&(old_index, _)) = renamed_from.as_ref().and_then(|former| old.get(former)) else {
-            continue;
+/// Appends one line for each integration that differs between `old` and `new`.
+fn describe_integration_changes(old: &Catalog, new: &Catalog, descriptions: &mut Vec<String>) {
+    for (name, integration) in new.list_integrations() {
+        let verb = match old.get_integration(name) {
+            None => "add",
+            Some(previous) if previous != integration => "change",
+            Some(_) => continue,
         };
-        if std::mem::replace(&mut is_claimed[old_index], true) {
-            let reason = "another declaration has the same renamedFrom".into();
-            return Err(DeployError::InvalidDeclaration { path: name.to_string(), reason });
-        }
-        sources[index] = Some(old_index);
-        pending_indexes.extend(applied_indexes.remove(&old_index));
+        descriptions.push(format!("{verb} {} {name}", integration.get_description()));
     }
-    for ((name, _), source) in new.zip(&mut sources).filter(|(_, source)| source.is_none()) {
-        *source = old.get(name).map(|(index, _)| *index).filter(|index| !is_claimed[*index]);
+    for (name, integration) in old.list_integrations().filter(|(name, _)| new.get_integration(name).is_none())
+    {
+        descriptions.push(format!("drop {} {name}", integration.get_description()));
     }
-    Ok(sources)
 }

@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::validate::{Validation, require};
-use super::{Catalog, Integration, Name};
+use super::Name;
+use super::deploy_error::{Validation, require};
 use crate::http::InboundRequest;
 use crate::limits::MAX_IDENTIFIER_BYTES;
-use crate::{CallError, SystemCode};
 
 const METHODS: [&str; 5] = ["GET", "POST", "PUT", "PATCH", "DELETE"];
 /// Starts a segment that matches any segment but the empty one.
@@ -30,7 +29,7 @@ impl Endpoint {
     }
 
     /// Returns the text of each segment, or `None` for a parameter.
-    fn list_literals(&self) -> impl Iterator<Item = Option<&str>> {
+    pub(super) fn list_literals(&self) -> impl Iterator<Item = Option<&str>> {
         self.list_segments().map(|segment| Some(segment).filter(|_| !segment.starts_with(PARAMETER_PREFIX)))
     }
 
@@ -59,7 +58,7 @@ impl Endpoint {
         self.method == other.method && self.list_literals().eq(other.list_literals())
     }
 
-    fn matches_request(&self, request: &InboundRequest) -> bool {
+    pub(super) fn matches_request(&self, request: &InboundRequest) -> bool {
         let is_match = |(literal, segment): (Option<&str>, &String)| {
             literal.map_or(!segment.is_empty(), |literal| literal == segment)
         };
@@ -74,26 +73,5 @@ impl Endpoint {
         pairs
             .filter_map(|(pattern, value)| Some((pattern.strip_prefix(PARAMETER_PREFIX)?, &**value)))
             .collect()
-    }
-}
-
-impl Catalog {
-    /// Returns the endpoint of `request` with its export name. Of two that match, the one with the first literal
-    /// segment in place of a parameter wins.
-    pub fn find_endpoint(&self, request: &InboundRequest) -> Result<(&Name, &Endpoint), CallError> {
-        let matches = self.list_integrations().filter_map(|(name, integration)| match integration {
-            Integration::Endpoint(endpoint) if endpoint.matches_request(request) => Some((name, endpoint)),
-            _ => None,
-        });
-        matches
-            .min_by_key(|(_, endpoint)| {
-                Vec::from_iter(endpoint.list_literals().map(|literal| literal.is_none()))
-            })
-            .ok_or_else(|| {
-                CallError::system(
-                    SystemCode::NotFound,
-                    "the application has no endpoint with this method and path",
-                )
-            })
     }
 }

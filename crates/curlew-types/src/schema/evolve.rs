@@ -1,10 +1,10 @@
 //! Derives a table's new schema from its old one, so that no stored row has to be rewritten.
 
-use super::deploy::match_renames;
+use std::collections::BTreeMap;
+
 use super::{DeployError, Field, Name, PrimaryKey, TableDefinition, Type};
-use crate::msgpack;
 use crate::table::Column;
-use crate::{Payload, TableId, TableSchema};
+use crate::{Payload, TableId, TableSchema, msgpack};
 
 /// Returns the schema of a new table, without indexes.
 pub(super) fn create_table(id: TableId, definition: &TableDefinition) -> TableSchema {
@@ -251,4 +251,44 @@ fn merge_fields(
         Ok(Field::new(&field.name, value_type))
     };
     new_fields.iter().map(merge_field).collect()
+}
+
+/// Returns, for each new `(name, renamed_from)`, the index of the old declaration that it continues.
+///
+/// A `renamedFrom` may stay in the source after its deploy, even when the former name is reused, so
+/// it is ignored if the old declaration of the same name already carries it, and keeps that name.
+pub(super) fn match_renames<'a>(
+    old: impl Iterator<Item = (&'a Name, &'a Option<Name>)>,
+    new: impl Iterator<Item = (&'a Name, &'a Option<Name>)> + Clone,
+) -> Result<Vec<Option<usize>>, DeployError> {
+    let old: BTreeMap<_, _> =
+        old.enumerate().map(|(index, (name, renamed_from))| (name, (index, renamed_from))).collect();
+    let mut is_claimed = vec![false; old.len()];
+    let declarations = Vec::from_iter(new.clone());
+    let mut sources = vec![None; declarations.len()];
+    // The declarations with an applied `renamedFrom`, by the old one that they continue unless another claims it.
+    let mut applied_indexes = BTreeMap::new();
+    let mut pending_indexes = Vec::new();
+    for (index, (name, renamed_from)) in declarations.iter().enumerate().rev() {
+        match old.get(name).filter(|(_, applied)| applied == renamed_from) {
+            Some((old_index, _)) => _ = applied_indexes.insert(*old_index, index),
+            None => pending_indexes.push(index),
+        }
+    }
+    while let Some(index) = pending_indexes.pop() {
+        let (name, renamed_from) = declarations[index];
+        let Some(&(old_index, _)) = renamed_from.as_ref().and_then(|former| old.get(former)) else {
+            continue;
+        };
+        if std::mem::replace(&mut is_claimed[old_index], true) {
+            let reason = "another declaration has the same renamedFrom".into();
+            return Err(DeployError::InvalidDeclaration { path: name.to_string(), reason });
+        }
+        sources[index] = Some(old_index);
+        pending_indexes.extend(applied_indexes.remove(&old_index));
+    }
+    for ((name, _), source) in new.zip(&mut sources).filter(|(_, source)| source.is_none()) {
+        *source = old.get(name).map(|(index, _)| *index).filter(|index| !is_claimed[*index]);
+    }
+    Ok(sources)
 }

@@ -4,13 +4,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::catalog::NameMap;
-use super::validate::{Validation, require};
-use super::{Access, Catalog, Endpoint, Field, Manifest, Name, Procedure, ProcedureKind, TaskId, Type};
+use super::procedure::declare_internal_procedure;
+use super::types::NameMap;
+use super::{Endpoint, Name, Procedure, ProcedureKind};
 use crate::limits::{
     DEFAULT_ACTION_CONCURRENCY, DEFAULT_ACTION_CONCURRENCY_PER_ORIGIN, DEFAULT_ACTION_TIMEOUT_MS,
-    DEFAULT_PRESENCE_GRACE_MS, MAX_ACTION_CONCURRENCY, MAX_ACTION_TIMEOUT_MS, MAX_PRESENCE_DECLARATIONS,
-    MAX_PRESENCE_GRACE_MS, MAX_RATE_LIMIT_WINDOW_MS,
+    DEFAULT_PRESENCE_GRACE_MS,
 };
 
 /// What an export declares beyond a table, a room, a procedure or a task.
@@ -31,9 +30,9 @@ pub enum Integration {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct ActionLimits {
-    timeout_ms: Option<u64>,
-    concurrency: Option<u64>,
-    concurrency_per_origin: Option<u64>,
+    pub(super) timeout_ms: Option<u64>,
+    pub(super) concurrency: Option<u64>,
+    pub(super) concurrency_per_origin: Option<u64>,
 }
 
 impl ActionLimits {
@@ -62,7 +61,7 @@ impl ActionLimits {
 pub struct Presence {
     /// A token needs one of these roles, or any token counts if it is `None`.
     pub roles: Option<Vec<Name>>,
-    grace_ms: Option<u64>,
+    pub(super) grace_ms: Option<u64>,
 }
 
 impl Presence {
@@ -150,15 +149,8 @@ impl From<NameMap<Integration>> for Integrations {
     }
 }
 
-/// Declares a procedure that takes [`encode_arguments`](crate::internal_calls::encode_arguments), and checks its
-/// caller itself.
-pub(super) fn declare_internal_procedure(name: &str, kind: ProcedureKind) -> Procedure {
-    let args = Type::Object(vec![Field::new("data", Type::Bytes)]);
-    Procedure { name: name.into(), kind, args, returns: None, access: Access::Public }
-}
-
 impl Integration {
-    fn list_callbacks(&self) -> &'static [(CallbackKind, ProcedureKind)] {
+    pub(super) fn list_callbacks(&self) -> &'static [(CallbackKind, ProcedureKind)] {
         use ProcedureKind::{Mutation, Query};
         match self {
             Self::Action(_) => {
@@ -180,148 +172,5 @@ impl Integration {
             Self::Presence(_) => "presence",
             Self::RateLimit(_) => "the rate limit of",
         }
-    }
-}
-
-impl Catalog {
-    /// Returns whether the application declares any [`Integration`].
-    #[inline]
-    pub fn has_integrations(&self) -> bool {
-        !self.integrations.declarations.is_empty()
-    }
-
-    /// Returns the integrations with their export names, in the manifest's order.
-    pub fn list_integrations(&self) -> impl Iterator<Item = (&Name, &Integration)> {
-        self.integrations.declarations.iter()
-    }
-
-    /// Returns the integration of the export `name`.
-    #[inline]
-    pub fn get_integration(&self, name: &str) -> Option<&Integration> {
-        self.integrations.declarations.get(name)
-    }
-
-    /// Returns the limits of the task `id`, if it is an action.
-    #[inline]
-    pub fn get_action(&self, id: TaskId) -> Option<&ActionLimits> {
-        let task = self.has_integrations().then(|| self.get_task_by_id(id))??;
-        if let Integration::Action(limits) = self.get_integration(&task.name)? { Some(limits) } else { None }
-    }
-
-    /// Returns the presence declarations with their export names, in the manifest's order.
-    pub fn list_presences(&self) -> impl Iterator<Item = (&Name, &Presence)> {
-        self.list_integrations().filter_map(|(name, integration)| match integration {
-            Integration::Presence(presence) => Some((name, presence)),
-            _ => None,
-        })
-    }
-
-    /// Returns the rate limit of the mutation `name`.
-    #[inline]
-    pub fn get_rate_limit(&self, name: &str) -> Option<RateLimit> {
-        if let Integration::RateLimit(limit) = self.get_integration(name)? { Some(*limit) } else { None }
-    }
-
-    /// Returns the callbacks of all integrations.
-    pub fn list_callbacks(&self) -> impl Iterator<Item = &Callback> {
-        self.integrations.callbacks.values()
-    }
-
-    /// Returns the callback whose procedure is `name`.
-    #[inline]
-    pub fn get_callback(&self, name: &str) -> Option<&Callback> {
-        self.integrations.callbacks.get(name)
-    }
-}
-
-pub(super) fn validate_integrations(manifest: &Manifest) -> Validation {
-    let (mut endpoints, mut presence_count) = (Vec::<(&Name, &Endpoint)>::new(), 0);
-    for (name, integration) in &manifest.integrations {
-        let require_range = |option: &str, value: Option<u64>, min: u64, max: u64| {
-            require(value.is_none_or(|value| (min..=max).contains(&value)), name, || {
-                format!("{option} is {}, expected {min} to {max}", value.unwrap_or_default())
-            })
-        };
-        for (kind, _) in integration.list_callbacks() {
-            let callback_name = kind.format_name(name);
-            require(manifest.list_export_names().all(|other| **other != *callback_name), name, || {
-                format!("another export has the reserved name {callback_name:?}")
-            })?;
-        }
-        match integration {
-            Integration::Action(limits) => {
-                let is_task = manifest.tasks.iter().any(|task| task.name == *name);
-                require(is_task, name, || "an action must be declared as a task too".into())?;
-                require_range("timeoutMs", limits.timeout_ms, 1, MAX_ACTION_TIMEOUT_MS)?;
-                require_range("concurrency", limits.concurrency, 1, MAX_ACTION_CONCURRENCY)?;
-                require_range(
-                    "concurrencyPerOrigin",
-                    limits.concurrency_per_origin,
-                    1,
-                    MAX_ACTION_CONCURRENCY,
-                )?;
-            }
-            Integration::Endpoint(endpoint) => {
-                endpoint.validate_route(name)?;
-                for (other_name, other) in &endpoints {
-                    require(!endpoint.has_same_route(other), name, || {
-                        format!("the endpoint {other_name} has the same method and path")
-                    })?;
-                }
-                endpoints.push((name, endpoint));
-            }
-            Integration::Presence(presence) => {
-                presence_count += 1;
-                require_range("graceMs", presence.grace_ms, 0, MAX_PRESENCE_GRACE_MS)?;
-                require_range("the number of presences", Some(presence_count), 1, MAX_PRESENCE_DECLARATIONS)?;
-                require(presence.roles.as_ref().is_none_or(|roles| !roles.is_empty()), name, || {
-                    "roles is empty; omit it to count every connection with a token".into()
-                })?;
-            }
-            Integration::RateLimit(limit) => {
-                let is_eligible = |procedure: &Procedure| {
-                    procedure.name == *name
-                        && procedure.kind == ProcedureKind::Mutation
-                        && procedure.access != Access::Public
-                };
-                require(manifest.procedures.iter().any(is_eligible), name, || {
-                    "rateLimit counts by subject, so it requires a mutation whose access is not \"public\""
-                        .into()
-                })?;
-                require_range("rateLimit.count", Some(limit.count), 1, u32::MAX.into())?;
-                require_range("rateLimit.windowMs", Some(limit.window_ms), 1, MAX_RATE_LIMIT_WINDOW_MS)?;
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Appends one line for each integration that differs between `old` and `new`.
-pub(super) fn describe_integration_changes(old: &Catalog, new: &Catalog, descriptions: &mut Vec<String>) {
-    for (name, integration) in new.list_integrations() {
-        let verb = match old.get_integration(name) {
-            None => "add",
-            Some(previous) if previous != integration => "change",
-            Some(_) => continue,
-        };
-        descriptions.push(format!("{verb} {} {name}", integration.get_description()));
-    }
-    for (name, integration) in old.list_integrations().filter(|(name, _)| new.get_integration(name).is_none())
-    {
-        descriptions.push(format!("drop {} {name}", integration.get_description()));
-    }
-}
-
-impl Manifest {
-    /// Returns the name of every export.
-    pub(super) fn list_export_names(&self) -> impl Iterator<Item = &Name> {
-        let standalone = (self.integrations.iter()).filter(|(_, integration)| {
-            matches!(integration, Integration::Endpoint(_) | Integration::Presence(_))
-        });
-        (self.tables.iter().map(|table| &table.name))
-            .chain(self.rooms.iter().map(|room| &room.name))
-            .chain(self.procedures.iter().map(|procedure| &procedure.name))
-            .chain(self.tasks.iter().map(|task| &task.name))
-            .chain(standalone.map(|(name, _)| name))
     }
 }

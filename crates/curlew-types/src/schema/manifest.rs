@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, CronSchedule, Field, Integration, Name, Room, Type};
+use super::procedure::Procedure;
+use super::{CronSchedule, Field, Integration, Name, Room, Type};
 use crate::OnDelete;
 
 /// Everything that `app.ts` exports, except code. In its JSON, optional fields may be absent.
@@ -90,33 +91,6 @@ pub struct IndexDefinition {
     pub unique: bool,
 }
 
-/// Whether a procedure may write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ProcedureKind {
-    /// It only reads, on any node.
-    Query,
-    /// It runs on the leader and commits a record.
-    Mutation,
-}
-
-/// A `query(...)` or `mutation(...)` declaration.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Procedure {
-    /// The export's name.
-    pub name: Name,
-    /// Whether it may write.
-    pub kind: ProcedureKind,
-    /// The type of its arguments: an object.
-    pub args: Type,
-    /// The type of its result, if it declares one.
-    pub returns: Option<Type>,
-    /// Who may call it.
-    #[serde(default)]
-    pub access: Access,
-}
-
 /// A `task(...)` declaration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -147,5 +121,19 @@ pub struct RetryPolicy {
 impl Default for RetryPolicy {
     fn default() -> Self {
         Self { max_attempts: 5, backoff_ms: 1_000 }
+    }
+}
+
+impl Manifest {
+    /// Returns the name of every export.
+    pub(super) fn list_export_names(&self) -> impl Iterator<Item = &Name> {
+        let standalone = (self.integrations.iter()).filter(|(_, integration)| {
+            matches!(integration, Integration::Endpoint(_) | Integration::Presence(_))
+        });
+        (self.tables.iter().map(|table| &table.name))
+            .chain(self.rooms.iter().map(|room| &room.name))
+            .chain(self.procedures.iter().map(|procedure| &procedure.name))
+            .chain(self.tasks.iter().map(|task| &task.name))
+            .chain(standalone.map(|(name, _)| name))
     }
 }

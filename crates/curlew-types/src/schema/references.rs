@@ -1,6 +1,6 @@
 //! Checks the `t.ref` fields of a manifest, gives each an index, and links them in the catalog.
 
-use super::validate::{Validation, require};
+use super::deploy_error::{Validation, require};
 use super::{Catalog, IndexDefinition, Manifest, Name, PrimaryKey, TableDefinition, Type};
 use crate::{OnDelete, Reference};
 

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::Payload;
@@ -153,3 +155,6 @@ mod default_value {
         }
     }
 }
+
+/// Iterates in insertion order, so its serialized form is the same on every node.
+pub(super) type NameMap<T> = IndexMap<Name, T, FxBuildHasher>;

@@ -3,26 +3,19 @@
 use std::collections::BTreeSet;
 
 use super::check::check_value_at_depth;
-use super::integrations::validate_integrations;
+use super::deploy_error::{Validation, require};
+use super::integrations::Integration;
 use super::references::validate_references;
 use super::room::ADDRESS_SEPARATOR;
 use super::{
-    CHANGE_EVENT, DEPLOYS_ROOM, Field, Manifest, Name, RESERVED_PREFIX, Room, RoomKey, TableDefinition,
-    TaskDefinition, Type,
+    Access, CHANGE_EVENT, DEPLOYS_ROOM, Endpoint, Field, Manifest, Name, Procedure, ProcedureKind,
+    RESERVED_PREFIX, Room, RoomKey, TableDefinition, TaskDefinition, Type,
 };
-use crate::limits::{MAX_ENUM_VALUES, MAX_FIELDS_PER_TYPE, MAX_NAME_BYTES, MAX_NESTING_DEPTH};
+use crate::limits::{
+    MAX_ACTION_CONCURRENCY, MAX_ACTION_TIMEOUT_MS, MAX_ENUM_VALUES, MAX_FIELDS_PER_TYPE, MAX_NAME_BYTES,
+    MAX_NESTING_DEPTH, MAX_PRESENCE_DECLARATIONS, MAX_PRESENCE_GRACE_MS, MAX_RATE_LIMIT_WINDOW_MS,
+};
 use crate::{DeployError, Dialect, Payload};
-
-pub(super) type Validation = Result<(), DeployError>;
-
-/// Fails with `reason` for the declaration at `path` unless `condition` holds.
-pub(super) fn require(condition: bool, path: &str, reason: impl FnOnce() -> String) -> Validation {
-    if condition {
-        Ok(())
-    } else {
-        Err(DeployError::InvalidDeclaration { path: path.into(), reason: reason() })
-    }
-}
 
 pub(super) fn validate_manifest(manifest: &mut Manifest) -> Validation {
     validate_names("app", "export", manifest.list_export_names(), usize::MAX)?;
@@ -181,4 +174,66 @@ fn validate_room(room: &mut Room) -> Validation {
         })?;
     }
     validate_fields(&format!("{name}.events"), "event", &mut room.events, 0)
+}
+
+fn validate_integrations(manifest: &Manifest) -> Validation {
+    let (mut endpoints, mut presence_count) = (Vec::<(&Name, &Endpoint)>::new(), 0);
+    for (name, integration) in &manifest.integrations {
+        let require_range = |option: &str, value: Option<u64>, min: u64, max: u64| {
+            require(value.is_none_or(|value| (min..=max).contains(&value)), name, || {
+                format!("{option} is {}, expected {min} to {max}", value.unwrap_or_default())
+            })
+        };
+        for (kind, _) in integration.list_callbacks() {
+            let callback_name = kind.format_name(name);
+            require(manifest.list_export_names().all(|other| **other != *callback_name), name, || {
+                format!("another export has the reserved name {callback_name:?}")
+            })?;
+        }
+        match integration {
+            Integration::Action(limits) => {
+                let is_task = manifest.tasks.iter().any(|task| task.name == *name);
+                require(is_task, name, || "an action must be declared as a task too".into())?;
+                require_range("timeoutMs", limits.timeout_ms, 1, MAX_ACTION_TIMEOUT_MS)?;
+                require_range("concurrency", limits.concurrency, 1, MAX_ACTION_CONCURRENCY)?;
+                require_range(
+                    "concurrencyPerOrigin",
+                    limits.concurrency_per_origin,
+                    1,
+                    MAX_ACTION_CONCURRENCY,
+                )?;
+            }
+            Integration::Endpoint(endpoint) => {
+                endpoint.validate_route(name)?;
+                for (other_name, other) in &endpoints {
+                    require(!endpoint.has_same_route(other), name, || {
+                        format!("the endpoint {other_name} has the same method and path")
+                    })?;
+                }
+                endpoints.push((name, endpoint));
+            }
+            Integration::Presence(presence) => {
+                presence_count += 1;
+                require_range("graceMs", presence.grace_ms, 0, MAX_PRESENCE_GRACE_MS)?;
+                require_range("the number of presences", Some(presence_count), 1, MAX_PRESENCE_DECLARATIONS)?;
+                require(presence.roles.as_ref().is_none_or(|roles| !roles.is_empty()), name, || {
+                    "roles is empty; omit it to count every connection with a token".into()
+                })?;
+            }
+            Integration::RateLimit(limit) => {
+                let is_eligible = |procedure: &Procedure| {
+                    procedure.name == *name
+                        && procedure.kind == ProcedureKind::Mutation
+                        && procedure.access != Access::Public
+                };
+                require(manifest.procedures.iter().any(is_eligible), name, || {
+                    "rateLimit counts by subject, so it requires a mutation whose access is not \"public\""
+                        .into()
+                })?;
+                require_range("rateLimit.count", Some(limit.count), 1, u32::MAX.into())?;
+                require_range("rateLimit.windowMs", Some(limit.window_ms), 1, MAX_RATE_LIMIT_WINDOW_MS)?;
+            }
+        }
+    }
+    Ok(())
 }

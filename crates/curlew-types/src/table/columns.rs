@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::row::read_stored_value;
+use super::stored_value::read_stored_value;
 use super::{ColumnId, TableSchema};
 use crate::msgpack::Reader;
 

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::TableSchema;
-use super::row::{VALID_ROW, read_stored_value};
+use super::stored_value::{VALID_ROW, read_stored_value};
 use crate::limits::MAX_NESTING_DEPTH;
 use crate::msgpack::{self, PaddedBytes, Reader, Token, append_prefix};
 

@@ -12,19 +12,18 @@ mod reference;
 mod row;
 mod row_size;
 mod scan;
+mod stored_value;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
+use crate::{Name, Payload, SystemCode, Type, TypeError};
 pub use columns::{ColumnValues, RowBuffer, RowColumns, RowHandle, RowInput};
 pub use encoder::RowEncoder;
 pub use key::IndexKeyLayout;
-pub use reference::{OnDelete, Reference};
 pub use row::RowFields;
 pub use row_size::{RowSize, RowSizer};
 pub use scan::{ScanBounds, ScanOrder, ScanRange};
-
-use crate::limits::{MAX_KEY_BYTES, MAX_ROW_BYTES};
-use crate::{Name, Payload, SystemCode, Type, TypeError};
 
 /// Identifies a table across renames. It is never reused, and equals no [`IndexId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -190,4 +189,32 @@ impl TableSchema {
     fn locate_error(&self, error: TypeError) -> TableError {
         error.in_field(&self.name).into()
     }
+}
+
+/// What deleting a row does to the rows that refer to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum OnDelete {
+    /// The call is rejected if any remains when it commits.
+    #[default]
+    Restrict,
+    /// They are deleted too.
+    Cascade,
+    /// Their field is set to null.
+    SetNull,
+}
+
+/// A deployed `t.ref` field. Each of its values is null or the primary key of a row of `target`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reference {
+    /// The table that has the field.
+    pub table: TableId,
+    /// The field.
+    pub column: ColumnId,
+    /// The index whose first column is `column`, or `None` if the primary key starts with it.
+    pub index: Option<IndexId>,
+    /// The table that it refers to.
+    pub target: TableId,
+    /// What deleting a row of `target` does.
+    pub on_delete: OnDelete,
 }

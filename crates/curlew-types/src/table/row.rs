@@ -5,13 +5,12 @@
 
 use std::borrow::Cow;
 
+use super::stored_value::{VALID_ROW, read_stored_value};
 use super::{Column, ColumnId, RowInput, RowSizer, TableError, TableSchema};
 use crate::limits::MAX_ROW_BYTES;
 use crate::msgpack::{self, PendingHeader, Reader, Token, append_prefix};
 use crate::schema::check::{Checker, append_atomically, get_missing_value, visit_fields};
 use crate::{Dialect, Payload, Type, TypeError, check_value};
-
-pub(super) const VALID_ROW: &str = "a stored row matches its table's schema";
 
 /// The depth of a column's value within the row's object.
 const COLUMN_DEPTH: usize = 1;
@@ -55,12 +54,6 @@ impl Column {
             None => checker.check_next(&self.value_type, reader, COLUMN_DEPTH),
         }
     }
-}
-
-/// Returns the next column's stored value, or `None` at the end of the row.
-#[inline(always)]
-pub(super) fn read_stored_value<'a>(row: &mut Reader<'a>) -> Option<&'a [u8]> {
-    (!row.is_empty()).then(|| row.skip_trusted_value().expect(VALID_ROW))
 }
 
 #[cold]

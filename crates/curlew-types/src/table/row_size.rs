@@ -4,7 +4,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::row::{VALID_ROW, read_stored_value};
+use super::stored_value::{VALID_ROW, read_stored_value};
 use super::{Column, TableSchema};
 use crate::Type;
 use crate::msgpack::{self, Reader, Token};
