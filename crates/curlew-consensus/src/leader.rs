@@ -9,6 +9,7 @@ use curlew_storage::LogEntry;
 use curlew_types::{LogIndex, Term};
 
 use crate::api::Writable;
+use crate::clock_offset::{ClockOffset, Exchange};
 use crate::context::Context;
 use crate::error::Refused;
 use crate::group::RaftGroup;
@@ -85,8 +86,7 @@ struct Follower {
     answered_round: u64,
     /// See [`Heartbeat::round_trip_us`].
     round_trip_us: u64,
-    /// The follower's clock when it sent its latest response, and this node's when that arrived.
-    clock_sample_us: Option<(u64, u64)>,
+    clock_offset: Option<ClockOffset>,
     replication: Replication,
     fence_index: Option<u64>,
     is_eligible: bool,
@@ -252,7 +252,12 @@ impl Leadership {
         context.stalls.record_stall(context.now, Stall::LinkDelay, Duration::from_micros(round_trip_us));
         let rise_us = round_trip_us.saturating_sub(follower.round_trip_us) / ROUND_TRIP_RISE_DIVISOR;
         follower.round_trip_us = round_trip_us.min(follower.round_trip_us + rise_us);
-        follower.clock_sample_us = Some((response.sent_at_us, now_us));
+        let exchange = Exchange {
+            leader_sent_us: response.round,
+            follower_sent_us: response.sent_at_us,
+            leader_received_us: now_us,
+        };
+        follower.clock_offset = Some(ClockOffset::from_exchange(follower.clock_offset, exchange));
         (follower.is_eligible, follower.write_latency) = (response.is_eligible, response.write_latency);
         follower.estimate = response.estimate;
         let (replication, round_trip) =
@@ -346,12 +351,9 @@ impl Leadership {
                 position: (log.get_position(sent_index))
                     .map_or(FollowerPosition::Compacted(log.get_base()), FollowerPosition::After),
                 position_digest: log.get_digest(sent_index.max(log.get_base().index)),
-                // The follower's clock had passed `sent_us` when ours read `received_us`. So this bound
-                // holds however long the heartbeat is delayed.
-                majority_proof_us: follower.and_then(|follower| {
-                    let (sent_us, received_us) = follower.clock_sample_us?;
-                    sent_us.checked_add(proof_us?)?.checked_sub(received_us)
-                }),
+                // This bound holds however long the heartbeat is delayed.
+                majority_proof_us: follower
+                    .and_then(|follower| follower.clock_offset?.to_follower_time_us(proof_us?)),
                 fence_index: follower
                     .and_then(|known| known.fence_index)
                     .filter(|index| *index <= commit_index),

@@ -14,6 +14,7 @@ mod applier;
 mod boot;
 mod bootstrap;
 mod candidacy;
+mod clock_offset;
 mod cluster_match;
 mod config;
 mod consensus;
