@@ -269,7 +269,9 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "release-own-parked-attempts",
-        edits: &[("curlew-replica/src/executor/table.rs", "|_| is_decided", "|_| is_decided || true")],
+        edits: &[("curlew-replica/src/executor/table.rs", "|_| is_decided", "|_| is_decided || true"),
+// Parking a call before it enters the window also ends the chain of releases.
+("curlew-replica/src/executor/scheduler.rs", "if !self.sequencer.table.may_precede_previous(id)", "if true")],
     },
     Bug {
         name: "run-key-twice",
