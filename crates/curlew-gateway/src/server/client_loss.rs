@@ -24,8 +24,10 @@ const CLIENT_COUNT_MARGIN: f64 = 8.0;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// Fewer samples show no common delay.
 const MIN_DELAY_SAMPLE_COUNT: usize = 100;
-/// The excess delay that lossy or delayed paths count as. It is what a quiet connection waits for a lost segment.
-const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// The excess delay that a significant excess of lossy or delayed clients counts as. It is the least at which a gateway
+/// withdraws. Smaller excesses count in proportion, so that the leader sees a burst that all gateways share.
+const SIGNIFICANT_DELAY: Duration = Duration::from_millis(25);
+const MAX_DELAY: Duration = Duration::from_secs(1);
 
 struct Sample {
     ended_at: Instant,
@@ -48,8 +50,8 @@ pub(super) struct LossWindow {
 }
 
 impl LossWindow {
-    /// Returns whether the paths to the clients are clearly worse than they were.
-    fn detect_degradation(&mut self, now: Instant) -> bool {
+    /// Returns the delay by which the paths to the clients count as worse than they were.
+    fn measure_excess_delay(&mut self, now: Instant) -> Duration {
         let elapsed = now - self.updated_at.replace(now).unwrap_or(now);
         let weight = (-elapsed.div_duration_f64(BASELINE_DURATION)).exp();
         self.past_segment_count *= weight;
@@ -63,25 +65,27 @@ impl LossWindow {
             self.past_sample_count += 1.0;
             self.past_delayed_count += f64::from(sample.is_delayed);
         }
-        self.has_excess_loss() || self.has_excess_delay()
+        let excess = self.compute_lossy_excess().max(self.compute_delayed_excess());
+        SIGNIFICANT_DELAY.mul_f64(excess.max(0.0)).min(MAX_DELAY)
     }
 
-    /// Returns whether the share of delayed samples exceeds twice its past value by a third.
-    fn has_excess_delay(&self) -> bool {
+    /// Returns the excess of delayed samples, which is 1 if their share exceeds twice its past value by a third.
+    fn compute_delayed_excess(&self) -> f64 {
         let delayed_count = self.samples.iter().filter(|sample| sample.is_delayed).count();
         let past_share = (self.past_delayed_count + 1.0) / (self.past_sample_count + 1.0);
-        self.samples.len() >= MIN_DELAY_SAMPLE_COUNT
-            && delayed_count as f64 > self.samples.len() as f64 * (2.0 * past_share + 1.0 / 3.0)
+        let share = delayed_count as f64 / self.samples.len().max(MIN_DELAY_SAMPLE_COUNT) as f64;
+        (share - past_share) / (past_share + 1.0 / 3.0)
     }
 
-    /// Returns whether clearly more clients lose segments than did before. A client counts once, however much it loses.
-    fn has_excess_loss(&self) -> bool {
+    /// Returns the excess of clients that lose segments, which is significant from 1. A client counts once, however much
+    /// it loses.
+    fn compute_lossy_excess(&self) -> f64 {
         let segment_count: f64 = self.samples.iter().map(|sample| f64::from(sample.segment_count)).sum();
         let lossy_descriptors: HashSet<RawFd> =
             self.samples.iter().filter(|sample| sample.has_loss).map(|sample| sample.descriptor).collect();
         // The added loss makes a short past predict a high rate.
         let expected_count = segment_count * (self.past_loss_count + 1.0) / (self.past_segment_count + 1.0);
-        lossy_descriptors.len() as f64 > 2.0 * expected_count + CLIENT_COUNT_MARGIN
+        (lossy_descriptors.len() as f64 - expected_count) / (expected_count + CLIENT_COUNT_MARGIN)
     }
 }
 
@@ -128,7 +132,8 @@ impl LossSampler {
         let (mut samples, ended_at) = (Vec::new(), Instant::now());
         while let Some((id, _, start)) = self.pending.pop_front_if(|(_, ends_at, _)| now >= *ends_at) {
             let Some(socket) = find_socket(id) else { continue };
-            samples.extend(read_tcp_info(socket).map(|end| {
+            // A receiver with a full buffer drops segments itself.
+            samples.extend(read_tcp_info(socket).filter(|end| !end.has_slow_reader).map(|end| {
                 Sample {
                     ended_at,
                     descriptor: socket.as_raw_fd(),
@@ -143,7 +148,7 @@ impl LossSampler {
         }
         let mut window = self.window.lock();
         window.samples.extend(samples.into_iter().filter(|sample| sample.segment_count > 0));
-        Some(if window.detect_degradation(Instant::now()) { RETRANSMISSION_TIMEOUT } else { Duration::ZERO })
+        Some(window.measure_excess_delay(Instant::now()))
     }
 }
 
@@ -170,7 +175,7 @@ mod tests {
                 has_loss: has_loss(time_s, index),
                 is_delayed: is_delayed(time_s, index),
             }));
-            window.detect_degradation(ended_at)
+            window.measure_excess_delay(ended_at) > SIGNIFICANT_DELAY
         })
     }
 

@@ -16,6 +16,8 @@ pub struct TcpInfo {
     pub retransmission_timeout: Duration,
     /// Whether a retransmission timeout has expired since the receiver last acknowledged data.
     pub is_stalled: bool,
+    /// Whether the receiver's window is closed, or has ever delayed data.
+    pub has_slow_reader: bool,
     /// By how much the smoothed round trip exceeds the shortest one of the last minutes.
     pub queue_delay: Duration,
 }
@@ -27,7 +29,7 @@ pub fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
     use std::os::fd::AsRawFd;
 
     // The fields of `libc::tcp_info` depend on the C library, but the kernel's offsets are fixed.
-    let mut words = [0u32; 56];
+    let mut words = [0u32; 58];
     let mut size_bytes = size_of_val(&words) as libc::socklen_t;
     // SAFETY: `socket` keeps the descriptor open, and the kernel writes at most `size_bytes` to `words`.
     let status = unsafe {
@@ -47,6 +49,9 @@ pub fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
         },
         retransmission_timeout: Duration::from_micros(words[2].into()), // `tcpi_rto`
         is_stalled: words[0].to_ne_bytes()[2] > 0,                      // `tcpi_retransmits`
+        // `tcpi_snd_wnd` and `tcpi_rwnd_limited`
+        has_slow_reader: (size_bytes as usize == size_of_val(&words) && words[57] == 0)
+            || words[44..46] != [0, 0],
         // `tcpi_rtt` and `tcpi_min_rtt`
         queue_delay: Duration::from_micros(words[17].saturating_sub(words[37]).into()),
     })
@@ -56,4 +61,35 @@ pub fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
 #[cfg(not(target_os = "linux"))]
 pub fn read_tcp_info(_socket: BorrowedFd<'_>) -> Option<TcpInfo> {
     None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::os::fd::AsFd;
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_reader_is_slow_once_its_buffer_is_full() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _receiver = listener.accept().unwrap();
+        sender.write_all(&[0; 100]).unwrap();
+        let info = read_tcp_info(sender.as_fd()).unwrap();
+        assert!(
+            !info.has_slow_reader && info.segments.sent_count > 0 && !info.retransmission_timeout.is_zero()
+        );
+
+        sender.set_nonblocking(true).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !read_tcp_info(sender.as_fd()).unwrap().has_slow_reader {
+            assert!(Instant::now() < deadline, "the receiver's window stays open");
+            if sender.write(&[0; 10_000]).is_err() {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
 }
