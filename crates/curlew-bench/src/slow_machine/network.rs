@@ -24,6 +24,8 @@ const MTU_BYTES: usize = 1_500;
 /// The offset in an IPv4 header of the destination's last byte.
 const DESTINATION_HOST_OFFSET: usize = 19;
 const DEVICE_QUEUE_PACKET_COUNT: u32 = 20_000;
+/// The queues of the load generator's device, each with a thread. It sends as many packets as all gateways together.
+const GENERATOR_QUEUE_COUNT: usize = 8;
 const MAX_DELAYED_PACKET_COUNT: usize = 200_000;
 /// The queue in front of a narrow link. Later packets are dropped.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
@@ -65,6 +67,7 @@ impl Network {
                 (Ipv4Addr::new(first, second, third, index as u8 + 1), enter_new_namespace()?);
             let device = (DeviceBuilder::new().ipv4(address, 24, None).mtu(MTU_BYTES as u16))
                 .tx_queue_len(DEVICE_QUEUE_PACKET_COUNT)
+                .multi_queue(true)
                 .build_sync()?;
             interfaces.insert(0, Interface { device, state: Mutex::default() });
             hosts.insert(0, NetworkHost { address, namespace: Arc::new(namespace.into()) });
@@ -72,8 +75,14 @@ impl Network {
         let interfaces: Arc<[Interface]> = interfaces.into();
         for index in 0..interfaces.len() {
             let (sender, receiver) = sync_channel(MAX_DELAYED_PACKET_COUNT);
-            let [routed, delayed] = [(); 2].map(|()| Arc::clone(&interfaces));
-            std::thread::spawn(move || route_packets(&routed, index, &sender));
+            for queue_index in 0..if index == 0 { GENERATOR_QUEUE_COUNT } else { 1 } {
+                let queue = (queue_index > 0).then(|| interfaces[index].device.try_clone()).transpose()?;
+                let (routed, sender) = (Arc::clone(&interfaces), sender.clone());
+                std::thread::spawn(move || {
+                    route_packets(&routed, index, queue.as_ref().unwrap_or(&routed[index].device), &sender)
+                });
+            }
+            let delayed = Arc::clone(&interfaces);
             std::thread::spawn(move || deliver_delayed_packets(&delayed, &receiver));
         }
         Ok(Self { interfaces, hosts: names.into_iter().zip(hosts.into_iter().skip(1)).collect() })
@@ -116,10 +125,15 @@ fn enter_new_namespace() -> io::Result<File> {
     Ok(namespace)
 }
 
-/// Passes on the packets that the host at `index` sends. A packet that cannot be queued or written is lost.
-fn route_packets(interfaces: &[Interface], index: usize, delayed_packets: &SyncSender<DelayedPacket>) {
+/// Passes on the packets that the host at `index` sends on `queue`. A packet that cannot be queued or written is lost.
+fn route_packets(
+    interfaces: &[Interface],
+    index: usize,
+    queue: &SyncDevice,
+    delayed_packets: &SyncSender<DelayedPacket>,
+) {
     let (mut buffer, mut link_idle_at) = ([0; MTU_BYTES], Instant::now());
-    while let Ok(length) = interfaces[index].device.recv(&mut buffer) {
+    while let Ok(length) = queue.recv(&mut buffer) {
         let receiver_index = usize::from(buffer[DESTINATION_HOST_OFFSET]).wrapping_sub(1);
         let Some(receiver) = interfaces.get(receiver_index).filter(|_| buffer[0] >> 4 == 4) else { continue };
         let sender_fault = {
