@@ -14,7 +14,7 @@ use curlew_types::limits::{
     MAX_MUTATION_WAIT_MS, MAX_PENDING_BYTES, MAX_PREVIOUS_WAIT_MS, MAX_REQUESTS_PER_CONNECTION,
     MAX_RETRY_AFTER_MS, TARGET_QUEUE_DELAY_MS,
 };
-use curlew_types::{CallError, CallId, Payload, SessionId, SystemCode};
+use curlew_types::{CallError, CallId, Payload, SessionId, SystemCode, msgpack};
 use hashbrown::HashMap;
 
 use super::blame::WorkId;
@@ -156,6 +156,8 @@ pub(super) struct CallTable {
     /// The entries that are [held](Entry::is_held), and their bytes.
     held_count: usize,
     held_bytes: usize,
+    /// The part of `held_count` that is refused.
+    refused_count: usize,
     /// How long the call that left the executor's queue last had waited.
     last_wait: Duration,
     /// Each session's last call that was refused for good without a record: the newer and the older generation.
@@ -186,6 +188,7 @@ impl CallTable {
             queues: Default::default(),
             held_count: 0,
             held_bytes: 0,
+            refused_count: 0,
             last_wait: Duration::ZERO,
             refused_numbers: Default::default(),
         }
@@ -295,14 +298,22 @@ impl CallTable {
     fn refuse_call(&mut self, id: EntryId, message: &str, outbox: &mut Outbox) {
         // By then the calls that are ahead of it have left the queue.
         let delay_ms = (self.last_wait.as_millis() as u64).clamp(TARGET_QUEUE_DELAY_MS, MAX_RETRY_AFTER_MS);
-        let data = Payload::from_value(&serde_json::json!({ "retryAfterMs": delay_ms })).ok();
-        let error = CallError { data, ..CallError::system(SystemCode::Overloaded, message) };
+        let mut data = Vec::new();
+        msgpack::write_map_len(&mut data, 1);
+        msgpack::write_str(&mut data, "retryAfterMs");
+        msgpack::write_int(&mut data, delay_ms as i64);
+        let error = CallError {
+            data: Some(Payload(data.into())),
+            ..CallError::system(SystemCode::Overloaded, message)
+        };
         outbox.refuse(self.remove_call(id).address, error);
     }
 
     fn set_state(&mut self, id: EntryId, state: State) -> State {
         let entry = &mut self.entries[id.0 as usize];
         let (was_held, old_state) = (entry.is_held(), std::mem::replace(&mut entry.state, state));
+        self.refused_count += usize::from(matches!(entry.state, State::Refused(_)));
+        self.refused_count -= usize::from(matches!(old_state, State::Refused(_)));
         if entry.is_held() && !was_held {
             self.held_count += 1;
             self.held_bytes += entry.get_size_bytes();
@@ -499,7 +510,8 @@ impl CallTable {
 
     /// Returns the calls whose refusals depend on another attempt.
     pub fn list_refusals(&self) -> Vec<EntryId> {
-        self.list_held(|entry| matches!(entry.state, State::Refused(_)))
+        let refused = self.entries.iter().filter(|(_, entry)| matches!(entry.state, State::Refused(_)));
+        refused.take(self.refused_count).map(|(index, _)| EntryId(index as u32)).collect()
     }
 
     /// Removes one of [`Self::list_refusals`].
@@ -510,9 +522,20 @@ impl CallTable {
         (self.remove_call(id), *error)
     }
 
-    fn list_held(&self, predicate: impl Fn(&Entry) -> bool) -> Vec<EntryId> {
+    /// Returns the parked calls that are unreported or may have waited too long, in the order of their numbers.
+    fn list_due_parked(&self, now: Duration) -> impl Iterator<Item = EntryId> + use<> {
+        let is_due = |entry: &Entry| {
+            matches!(entry.state, State::Parked { parked_at, is_reported }
+                if !is_reported || now >= parked_at + MAX_PREVIOUS_WAIT || entry.is_expired(now))
+        };
         let held = self.entries.iter().filter(|(_, entry)| entry.is_held()).take(self.held_count);
-        held.filter(|(_, entry)| predicate(entry)).map(|(index, _)| EntryId(index as u32)).collect()
+        // The sort keys are copied, because each comparison of two entries would miss the cache twice.
+        let mut keys = Vec::from_iter(
+            held.filter(|(_, entry)| is_due(entry))
+                .map(|(index, entry)| (entry.position.number, index as u32)),
+        );
+        keys.sort_unstable();
+        keys.into_iter().map(|(_, index)| EntryId(index))
     }
 
     /// Notes that a call will get no outcome, so that the next call of its session does not wait for one.
@@ -545,9 +568,7 @@ impl CallTable {
                 self.refuse_call(ticket.id, "the mutation has waited on the leader for over 5 s", outbox);
             }
         }
-        let mut parked = self.list_held(|entry| matches!(entry.state, State::Parked { .. }));
-        parked.sort_by_key(|id| self[*id].position.number);
-        for id in parked {
+        for id in self.list_due_parked(now) {
             let is_expired = self[id].is_expired(now);
             let Entry {
                 state: State::Parked { parked_at, is_reported },
