@@ -99,6 +99,7 @@ impl HandOffLink {
 impl LinkSender for HandOffLink {
     fn send(&mut self, requests: Vec<LinkRequest>) {
         let dispatcher = &self.link.dispatcher;
+        dispatcher.receiver.count_embedded_calls(&requests);
         self.link.receive_requests(requests, &mut self.outbox);
         dispatcher.receiver.get_query_queue().wake_worker(&mut self.outbox);
         dispatcher.run_steps(dispatcher.deliver_outputs(&mut self.outbox));

@@ -34,6 +34,9 @@ const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(8);
 /// it lowers nobody's throughput.
 const MANY_CALLERS_INTERVAL: Duration = Duration::from_millis(2);
 const MANY_CALLERS_RAMP_PER_S: Range<f64> = 1_000.0..3_000.0;
+/// A node keeps the lower latency instead if its embedded gateway sends one call in this many. That interval saves a
+/// third of the CPU time and doubles the latency, which pays only with as many clients as need standalone gateways.
+const MAX_CALLS_PER_EMBEDDED_CALL: usize = 20;
 /// There are many callers if the first calls of up to this many batches have over three quarters as many callers.
 const MAX_SAMPLED_BATCH_COUNT: usize = 256;
 /// Fewer batches count as this many, since one large batch says nothing about its callers.
@@ -55,6 +58,8 @@ pub(crate) struct ServingState {
 struct Traffic {
     started_at: Duration,
     call_count: usize,
+    /// The part of `call_count` that the node's embedded gateway has sent.
+    embedded_count: usize,
     /// The links that have sent calls. Never iterated, so its order cannot affect behaviour.
     links: HashSet<LinkId>,
     /// The callers of the first calls of the first `sampled_count` batches. Never iterated either.
@@ -172,6 +177,12 @@ impl LinkReceiver {
         let _previous = std::mem::replace(&mut *self.state.write(), state);
     }
 
+    /// Notes that the node's embedded gateway has sent `requests`.
+    pub fn count_embedded_calls(&self, requests: &[LinkRequest]) {
+        let calls = requests.iter().filter(|request| matches!(request, LinkRequest::Call { .. }));
+        self.traffic.lock().embedded_count += calls.count();
+    }
+
     fn count_batch(&self, link: LinkId, first_caller: &Caller, call_count: usize) {
         let traffic = &mut *self.traffic.lock();
         traffic.call_count += call_count;
@@ -188,8 +199,8 @@ impl LinkReceiver {
         let period = now.saturating_sub(traffic.started_at);
         if period >= MIN_TRAFFIC_PERIOD {
             let calls_per_s = traffic.call_count as f64 / period.as_secs_f64();
-            let has_many_callers =
-                traffic.sampled_callers.len() * 4 > traffic.sampled_count.max(MIN_SAMPLED_BATCH_COUNT) * 3;
+            let has_many_callers = traffic.embedded_count * MAX_CALLS_PER_EMBEDDED_CALL < traffic.call_count
+                && traffic.sampled_callers.len() * 4 > traffic.sampled_count.max(MIN_SAMPLED_BATCH_COUNT) * 3;
             let batch_interval = choose_batch_interval(calls_per_s, traffic.links.len(), has_many_callers);
             *traffic = Traffic { started_at: now, batch_interval, ..Traffic::default() };
         }
@@ -225,6 +236,16 @@ mod tests {
                 receiver.measure_batch_interval(Duration::from_secs(1)),
                 Duration::from_millis(expected_ms)
             );
+        }
+    }
+
+    #[test]
+    fn a_moderate_load_is_not_batched_on_a_node_with_clients_of_its_own() {
+        for (embedded_count, expected_ms) in [(10, 2), (1_000, 0)] {
+            let receiver = LinkReceiver::new(QueryQueue::new(1));
+            (0..5_000).for_each(|index| receiver.count_batch(LinkId(1), &Some(index.to_string().into()), 1));
+            receiver.traffic.lock().embedded_count = embedded_count;
+            assert_eq!(receiver.measure_batch_interval(Duration::from_secs(1)).as_millis(), expected_ms);
         }
     }
 
