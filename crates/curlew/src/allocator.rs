@@ -17,7 +17,10 @@ const COUNTED_BATCH_SIZE: u64 = 256;
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 /// Longer than any process lives. With purging disabled instead, the allocator could not purge on request either.
 const PURGE_DELAY_MS: std::ffi::c_long = 1 << 40;
-const RESIDENT_SIZE_INTERVAL: Duration = Duration::from_millis(50);
+/// The resident size is read again when it could have reached its limit at this rate, within these bounds.
+const MAX_GROWTH_BYTES_PER_S: f64 = 8e9;
+const MIN_RESIDENT_SIZE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_RESIDENT_SIZE_INTERVAL: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// The count and the bytes of this thread's incomplete batch. It has no destructor, so using it allocates nothing.
@@ -85,19 +88,24 @@ pub fn retain_freed_memory() {
 pub fn release_memory_near_limit(memory_bytes: u64) -> std::io::Result<()> {
     let watch_size = move || {
         loop {
-            release_memory_above(memory_bytes / 8 * 7);
-            std::thread::sleep(RESIDENT_SIZE_INTERVAL);
+            let resident_bytes = release_memory_above(memory_bytes / 8 * 7);
+            let headroom_bytes = (memory_bytes / 8 * 7).saturating_sub(resident_bytes.unwrap_or(0));
+            let interval = Duration::from_secs_f64(headroom_bytes as f64 / MAX_GROWTH_BYTES_PER_S);
+            std::thread::sleep(interval.clamp(MIN_RESIDENT_SIZE_INTERVAL, MAX_RESIDENT_SIZE_INTERVAL));
         }
     };
     std::thread::Builder::new().name("heap-release".into()).spawn(watch_size).map(drop)
 }
 
+/// Returns the resident size before the release.
 #[allow(unsafe_code, reason = "the allocator's collection has no safe interface")]
-fn release_memory_above(max_resident_bytes: u64) {
-    if read_resident_bytes().is_some_and(|resident_bytes| resident_bytes > max_resident_bytes) {
+fn release_memory_above(max_resident_bytes: u64) -> Option<u64> {
+    let resident_bytes = read_resident_bytes();
+    if resident_bytes.is_some_and(|resident_bytes| resident_bytes > max_resident_bytes) {
         // SAFETY: It has no precondition, and any thread may call it.
         unsafe { mi_collect(true) };
     }
+    resident_bytes
 }
 
 /// Returns `None` on other systems than Linux.
