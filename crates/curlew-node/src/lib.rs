@@ -1,6 +1,8 @@
 //! One node's process: threads, the real disk and the peer transport around a replica.
 
 mod connector;
+#[cfg(target_os = "linux")]
+mod core_reservation;
 mod crash_report;
 mod credential_budget;
 mod direct_writer;

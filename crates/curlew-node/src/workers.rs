@@ -32,6 +32,8 @@ pub(crate) fn spawn_workers(
 ) {
     spawn_worker("executor", dispatcher, move |dispatcher| {
         mark_executor_thread();
+        #[cfg(target_os = "linux")]
+        crate::core_reservation::spawn_core_reservation();
         let mut executor =
             Executor::new(create_interpreter(dispatcher, Some(PreciseClock::start()), None), rand::random());
         executor.set_step_time(Executor::STEP_TIME);
