@@ -1,4 +1,4 @@
-// Actions and presence, which only `src/scenarios/integrations.rs` deploys. They share no table with the rest.
+// Actions and presence, which only some seeds and scenarios deploy. They share no table with the rest.
 import { AppError, action, type MutationContext, presence, t, table, task } from "@curlew/server";
 
 const ORDER_COUNT = 40;

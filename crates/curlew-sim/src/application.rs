@@ -33,10 +33,9 @@ static DEPLOYS: LazyLock<Vec<Payload>> = LazyLock::new(|| bundle_versions(""));
 static INTEGRATION_DEPLOYS: LazyLock<Vec<Payload>> =
     LazyLock::new(|| bundle_versions("export * from './integrations';"));
 
-/// Makes this thread's later deploys include `app/integrations.ts`.
-#[cfg(test)]
-pub(crate) fn include_integrations() {
-    HAS_INTEGRATIONS.set(true);
+/// Sets whether this thread's later deploys include `app/integrations.ts`.
+pub(crate) fn set_integrations_included(is_included: bool) {
+    HAS_INTEGRATIONS.set(is_included);
 }
 
 fn get_deploy_arguments(version: usize) -> Payload {

@@ -174,6 +174,12 @@ impl Config {
         self.max_fault_gap_ms = random.draw_scaled(150, 600);
     }
 
+    /// Disables the faults after which an order of `app/integrations.ts` may never be settled. A crash inside a task
+    /// fails it for good, and lost records leave requests without their orders.
+    pub fn disable_order_losses(&mut self) {
+        self.faults.retain(|fault| ![Fault::CrashInProcedure, Fault::ForcedRecovery].contains(fault));
+    }
+
     /// Returns whether no event can leave the history during a run, so that no gap notice is justified.
     pub fn keeps_all_history(&self) -> bool {
         let (actual, default) = (&self.state, StateConfig::default());

@@ -36,7 +36,7 @@ struct Route {
     /// The rate of the connection that carries entries, if it is limited. Only scenarios set it.
     replication_bytes_per_s: Option<f64>,
     replication_busy_until: Duration,
-    /// Overrides [`Network::long_distance`]. Only scenarios set it.
+    /// Overrides [`Network::long_distance`].
     distance: Option<LongDistance>,
 }
 
@@ -62,6 +62,8 @@ pub(crate) struct Network {
     pub loss: Disturbance,
     pub delay: Disturbance,
     pub duplication: Disturbance,
+    /// When the last message that a [`Fault::SlowLink`](crate::coverage::Fault::SlowLink) delays arrives.
+    pub slow_until: Duration,
     /// When a route last opened with datagrams that it had held.
     pub datagrams_released_at: Duration,
     /// Only scenarios set it.
@@ -70,8 +72,17 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(host_count: usize) -> Self {
-        let (routes, loss, delay, duplication, datagrams_released_at) = Default::default();
-        Self { routes, host_count, loss, delay, duplication, datagrams_released_at, long_distance: None }
+        let (routes, loss, delay, duplication, slow_until, datagrams_released_at) = Default::default();
+        Self {
+            routes,
+            host_count,
+            loss,
+            delay,
+            duplication,
+            slow_until,
+            datagrams_released_at,
+            long_distance: None,
+        }
     }
 
     pub fn add_host(&mut self) -> HostId {
@@ -86,7 +97,8 @@ impl Network {
 
     /// Returns since when the routes between the two hosts have been open, and free of losses and delays.
     pub fn get_reliable_since(&self, first: HostId, second: HostId) -> Option<Duration> {
-        let disturbed_until = self.loss.until.max(self.delay.until).max(self.duplication.until);
+        let disturbed_until =
+            self.loss.until.max(self.delay.until).max(self.duplication.until).max(self.slow_until);
         let mut routes =
             [(first, second), (second, first)].into_iter().filter_map(|key| self.routes.get(&key));
         routes.try_fold(disturbed_until, |since, route| {
@@ -101,7 +113,6 @@ impl Network {
         }
     }
 
-    #[cfg(test)]
     pub fn set_distance(&mut self, routes: &[(HostId, HostId)], distance: Option<LongDistance>) {
         for &(from, to) in routes {
             self.get_route(from, to).distance = distance;

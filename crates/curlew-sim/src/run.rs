@@ -22,6 +22,9 @@ use crate::world::{World, trace};
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
 /// The share of the seeds in which clients watch live queries.
 const WATCH_PROBABILITY: f64 = 0.75;
+/// The shares of the seeds without a split or a restore that have a replica, and that have actions and presence.
+const REPLICA_PROBABILITY: f64 = 0.25;
+const INTEGRATIONS_PROBABILITY: f64 = 0.15;
 /// How long load and faults go on from the start of a restore.
 const RESTORE_LOAD_DURATION: Duration = Duration::from_secs(3);
 
@@ -96,11 +99,21 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Result<Report, Failure> {
 
 impl World {
     fn run_random_schedule(&mut self) {
-        trace!(self, "{:#?}", self.config);
+        let keeps_cluster = !self.config.has_split && !self.config.has_restore;
+        let has_replica = keeps_cluster && self.random.random_bool(REPLICA_PROBABILITY);
+        let has_integrations = keeps_cluster && self.random.random_bool(INTEGRATIONS_PROBABILITY);
+        application::set_integrations_included(has_integrations);
+        if has_integrations {
+            self.config.disable_order_losses();
+        }
+        trace!(self, "{:#?}, has_replica: {has_replica}, has_integrations: {has_integrations}", self.config);
         if self.config.has_faults_during_init {
             self.inject_faults_until(Duration::from_millis(400));
         }
         self.set_up_cluster();
+        if has_replica {
+            self.add_replica();
+        }
         self.start_load();
         if self.random.random_bool(WATCH_PROBABILITY) {
             self.start_watch_load();
@@ -113,6 +126,9 @@ impl World {
         });
         self.wait_for_end_of_load();
         self.check_progress();
+        if has_integrations {
+            self.check_orders();
+        }
         if self.faults.members.len() >= 3 && !self.faults.has_damage() && self.random.random_bool(0.2) {
             self.check_progress_of_majority();
             self.check_progress();
@@ -171,7 +187,9 @@ impl World {
         self.wait_until("every fault has ended", |world| world.faults.active_count == 0);
         let healed_at_ms = self.get_time_ms();
         self.wait_until("every pending request has ended", |world| world.clients.is_idle());
-        self.wait_until("every member is ready", |world| world.are_members_ready());
+        self.wait_until("every member is ready", |world| {
+            world.faults.list_serving_nodes().into_iter().all(|host| world.servers[host].is_ready())
+        });
         self.wait_until("every standalone gateway is ready", |world| {
             world.get_standalone_gateways().all(|host| world.is_gateway_ready(host))
         });
@@ -200,7 +218,7 @@ impl World {
         });
         self.wait_until("every watch is current", |world| world.are_watches_current(target));
         self.wait_until("every refused guest is told", |world| world.are_guests_told(target));
-        for host in self.faults.members.clone() {
+        for host in self.faults.list_serving_nodes() {
             self.wait_until("every member has applied the last mutation", |world| {
                 let applier =
                     world.servers[host].get_replica().and_then(|replica| replica.applier.machine.as_ref());
@@ -213,7 +231,7 @@ impl World {
         }
         let peak_sizes = self.checker.measure_peak_sizes();
         self.wait_until("every member's log and checkpoints are within their bounds", |world| {
-            world.faults.members.iter().all(|&host| world.is_disk_bounded(host, peak_sizes))
+            world.faults.list_serving_nodes().into_iter().all(|host| world.is_disk_bounded(host, peak_sizes))
         });
     }
 }

@@ -13,6 +13,7 @@ mod history;
 mod live_list;
 mod model;
 mod monitor;
+mod orders;
 mod recovery;
 mod restore;
 mod size_limit;
@@ -36,6 +37,8 @@ pub(crate) use self::epochs::EpochSource;
 use self::epochs::{EpochRecord, measure_common_prefix};
 use self::history::History;
 pub(crate) use self::live_list::DEPLOY_ROOM;
+#[cfg(test)]
+pub(crate) use self::orders::ORDER_COUNT;
 use self::recovery::RecoveryCheck;
 pub(crate) use self::restore::BackupPosition;
 pub(crate) use self::streams::StreamCheck;

@@ -34,7 +34,8 @@ impl World {
             .get_status()
             .filter(|status| status.membership.get_members().filter(|member| member.is_voter).count() > 1)?;
         let network_delay = Duration::from_millis(MAX_EXTRA_DELAY_MS);
-        let late_until = self.network.delay.until.max(self.network.duplication.until) + network_delay;
+        let late_until = (self.network.delay.until.max(self.network.duplication.until) + network_delay)
+            .max(self.network.slow_until);
         let undisturbed_at =
             server.process.as_ref()?.disturbed_until.max(server.get_replica()?.observations.sole_voter_at);
         self.get_nodes().filter(|peer| *peer != host).try_fold(undisturbed_at, |since, peer| {

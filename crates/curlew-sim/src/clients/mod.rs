@@ -67,9 +67,11 @@ pub(crate) fn create_auth(subject: &str, role: &str) -> Arc<Auth> {
 }
 
 impl World {
-    /// Returns the servers that clients know of: the first members and the standalone gateways.
+    /// Returns the servers that clients know of: the first members, the replica and the standalone gateways.
     pub fn list_endpoints(&self) -> Vec<HostId> {
-        (0..self.servers.len()).filter(|host| *host != self.config.member_count).collect()
+        (0..self.servers.len())
+            .filter(|host| *host != self.config.member_count || self.faults.replica.is_some())
+            .collect()
     }
 
     fn draw_endpoint(&mut self) -> HostId {

@@ -40,6 +40,23 @@ impl World {
         self.wait_for_outcome(OPERATOR, 0, Mutation::Deploy { version: 1 });
     }
 
+    /// Makes the spare node a replica, and waits until it is ready.
+    pub fn add_replica(&mut self) {
+        let host = self.config.member_count;
+        let name = self.servers[host].name.clone();
+        self.start_process(host);
+        self.repeat_admin_request(
+            AdminRequest::AddReplica { peer_address: name.to_string(), name },
+            move |world| {
+                world.faults.replica = Some(host);
+            },
+        );
+        self.wait_until("the replica is ready", |world| {
+            world.faults.replica.is_some() && world.servers[host].is_ready()
+        });
+        self.checker.coverage.record(Path::ReplicaAdded);
+    }
+
     /// Makes `mutation` on `gateway`, again under new keys if necessary, until the client has an outcome.
     pub fn wait_for_outcome(&mut self, client: usize, gateway: HostId, mutation: Mutation) {
         let mut call = None;

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use curlew_consensus::MemberRole;
 use curlew_protocol::admin::AdminRequest;
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -49,8 +50,8 @@ impl World {
         let is_recovering = self.faults.is_recovering;
         let leader = self.find_leader().filter(|&leader| is_recovering && self.servers[leader].is_ready());
         if let Some(status) = leader.and_then(|leader| self.servers[leader].get_status()) {
-            let members: Vec<_> =
-                status.membership.get_members().map(|member| parse_host(member.name)).collect();
+            let voters = status.membership.get_members().filter(|member| member.role == MemberRole::Voter);
+            let members = Vec::from_iter(voters.map(|member| parse_host(member.name)));
             let member_set = BTreeSet::from_iter(members.iter().copied());
             self.faults.member_sets.insert(self.faults.members.iter().copied().collect());
             assert!(
@@ -118,6 +119,10 @@ impl World {
     /// During a membership change, the damaged nodes must be fewer than half of both the old and the new members.
     fn may_damage(&self, host: HostId) -> bool {
         let faults = &self.faults;
+        // No quorum counts a replica, but it may be the only voter of an epoch that a recovery is starting.
+        if faults.replica == Some(host) {
+            return self.is_cluster_intact();
+        }
         let damaged_count = faults.damaged_since.len() + usize::from(!faults.is_damaged(host));
         let other_count =
             faults.members.iter().filter(|member| Some(**member) != faults.changing_member).count();
@@ -142,6 +147,7 @@ impl World {
             return false;
         }
         self.faults.damaged_since.insert(host, self.now);
+        self.checker.coverage.record_if(self.faults.replica == Some(host), Path::ReplicaDamaged);
         self.checker.coverage.record_if(self.faults.changing_member.is_some(), Path::DamageInMemberChange);
         if fault == Fault::CorruptedLiveCheckpoint {
             // A file that rots between its check and its load stops the node, which repairs itself at its start.
@@ -270,6 +276,7 @@ impl World {
         let added = self.get_nodes().find(|host| !self.faults.members.contains(host));
         let min_member_count = self.faults.members.len() - usize::from(added.is_none());
         if !self.clients.is_load_running
+            || self.faults.replica.is_some()
             || self.faults.changing_member.is_some()
             || self.faults.is_recovering
             || 2 * self.faults.damaged_since.len() >= min_member_count

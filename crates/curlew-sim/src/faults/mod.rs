@@ -19,13 +19,15 @@ use self::split::Split;
 use crate::application::REFERENCE_VERSION;
 use crate::coverage::Fault;
 use crate::host::{Exit, ThreadKind};
-use crate::network::{Closure, Disturbance, list_routes, list_routes_between};
+use crate::network::{Closure, Disturbance, LongDistance, list_routes, list_routes_between};
 use crate::random::Draw;
 use crate::world::{HostId, World, trace};
 
 pub(crate) struct FaultState {
-    /// The nodes that the operator has made members.
+    /// The nodes that the operator has made voting members.
     pub members: Vec<HostId>,
+    /// The spare node, if it is a replica.
+    pub replica: Option<HostId>,
     /// The faults that are not yet undone.
     pub active_count: usize,
     /// The target of each run of `curlew leader transfer` that may still take effect.
@@ -56,6 +58,7 @@ impl FaultState {
     pub fn new(member_count: usize) -> Self {
         Self {
             members: (0..member_count).collect(),
+            replica: None,
             active_count: 0,
             transfer_targets: Vec::new(),
             damaged_since: BTreeMap::new(),
@@ -70,6 +73,11 @@ impl FaultState {
             split: Split::default(),
             steps: StepFaults::default(),
         }
+    }
+
+    /// Returns the voting members and the replica.
+    pub fn list_serving_nodes(&self) -> Vec<HostId> {
+        self.members.iter().copied().chain(self.replica).collect()
     }
 
     pub fn has_damage(&self) -> bool {
@@ -112,7 +120,7 @@ impl World {
             return;
         }
         let fault = self.random.draw_item(&self.config.faults);
-        let member = self.random.draw_item(&self.faults.members);
+        let member = self.random.draw_item(&self.faults.list_serving_nodes());
         let node = self.find_leader().filter(|_| self.random.random_bool(0.4)).unwrap_or(member);
         // Some last longer than the quarantine, and than the wait for a silent link.
         let max_duration_ms = if self.random.random_bool(0.15) { 4500 } else { 1800 };
@@ -131,7 +139,7 @@ impl World {
             Fault::Kill => self.restart_process(server, Exit::Kill, duration),
             Fault::PowerLoss => self.restart_process(server, Exit::PowerLoss, duration),
             Fault::ClusterPowerLoss => {
-                for host in self.faults.members.clone() {
+                for host in self.faults.list_serving_nodes() {
                     let downtime = self.random.draw_millis(5, 600);
                     self.restart_process(host, Exit::PowerLoss, downtime);
                 }
@@ -190,6 +198,7 @@ impl World {
             Fault::MessageLoss => self.network.loss = self.draw_disturbance(duration),
             Fault::MessageDelay => self.network.delay = self.draw_disturbance(duration),
             Fault::MessageDuplication => self.network.duplication = self.draw_disturbance(duration),
+            Fault::SlowLink => self.slow_links(server, duration),
             Fault::WrongClock if self.config.member_count < 3 => return false,
             Fault::WrongClock => {
                 let host = *self.faults.wrong_clock_host.get_or_insert(node);
@@ -280,6 +289,25 @@ impl World {
     fn draw_disturbance(&mut self, duration: Duration) -> Disturbance {
         self.undo_after(duration, |_| {});
         Disturbance { probability: self.random.draw_item(&[0.02, 0.1, 0.4]), until: self.now + duration }
+    }
+
+    /// Gives the routes of `host`, or else all routes, the delay and the losses of a long distance.
+    fn slow_links(&mut self, host: HostId, duration: Duration) {
+        let servers = Vec::from_iter(0..self.servers.len());
+        let mut routes = list_routes_between(
+            if self.random.random_bool(0.3) { &servers } else { std::slice::from_ref(&host) },
+            &servers,
+        );
+        routes.retain(|(from, to)| from != to);
+        let distance = LongDistance {
+            one_way_delay: self.random.draw_millis(5, 150),
+            loss_probability: self.random.draw_item(&[0.0, 0.01]),
+            retransmission_delay: Duration::from_millis(200),
+        };
+        self.network.set_distance(&routes, Some(distance));
+        let last_arrival = self.now + duration + distance.one_way_delay + distance.retransmission_delay;
+        self.network.slow_until = self.network.slow_until.max(last_arrival);
+        self.undo_after(duration, move |world| world.network.set_distance(&routes, None));
     }
 
     fn partition_network(&mut self, fault: Fault, node: HostId, mut duration: Duration) {

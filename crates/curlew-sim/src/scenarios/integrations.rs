@@ -1,32 +1,26 @@
 //! Actions and presence, with `app/integrations.ts` deployed beside the usual application.
 
-use std::collections::BTreeSet;
-
 use curlew_gateway::token::TokenKey;
 use curlew_protocol::frame::ClientFrame;
 use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
-use curlew_types::{Payload, READ_ROWS_PROCEDURE};
 use rand::SeedableRng;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::{create_calm_config, ms, run_worlds};
-use crate::application::include_integrations;
+use crate::application::set_integrations_included;
+use crate::check::ORDER_COUNT;
 use crate::config::Config;
-use crate::coverage::Fault;
 use crate::host::{Exit, SECRET};
 use crate::network::{Closure, list_routes_between};
 use crate::random::Random;
 use crate::world::{HostId, World};
-
-const ORDER_COUNT: usize = 40;
-const MAX_ATTEMPTS: usize = 3;
 
 /// Runs `script` on ready clusters without a size limit, which the model of the other records could not predict.
 fn run_with_integrations(create_config: impl Fn(u64) -> Config + Send, script: impl Fn(&mut World) + Send) {
     run_worlds(
         move |seed| Config { max_data_bytes: u64::MAX, ..create_config(seed) },
         move |world| {
-            include_integrations();
+            set_integrations_included(true);
             world.set_up_cluster();
             world.run_for(ms(1000));
             script(world);
@@ -35,18 +29,6 @@ fn run_with_integrations(create_config: impl Fn(u64) -> Config + Send, script: i
 }
 
 impl World {
-    fn get_leader_version(&mut self) -> curlew_state::Version {
-        self.wait_until("a node leads", |world| world.find_leader().is_some());
-        let replica = self.servers[self.find_leader().unwrap()].get_replica().unwrap();
-        replica.applier.machine.as_ref().unwrap().get_published().0.clone()
-    }
-
-    fn read_table(&mut self, table: &str) -> Vec<Value> {
-        let arguments = Payload::from_value(&json!({ "table": table, "prefix": null })).unwrap();
-        let page = self.get_leader_version().begin(0).run_builtin(READ_ROWS_PROCEDURE, &arguments).unwrap();
-        page.to_value::<Value>().unwrap()["rows"].as_array().unwrap().clone()
-    }
-
     fn read_signs(&mut self, subject: &str) -> String {
         let row = self.read_table("changes").into_iter().find(|row| row["subject"] == subject);
         row.map(|row| row["signs"].as_str().unwrap().to_owned()).unwrap_or_default()
@@ -66,47 +48,6 @@ impl World {
             world.send_pings(client);
         });
     }
-
-    /// Waits until every order is cancelled or handled, and compares each with what the origins have received.
-    fn check_orders(&mut self) {
-        self.wait_until("every order is settled", |world| {
-            let is_settled = |order: &&Value| order["isCancelled"] == true || order["responses"] != json!([]);
-            world.read_table("orders").iter().filter(is_settled).count() == ORDER_COUNT
-        });
-        let (orders, mut keys) = (self.read_table("orders"), BTreeSet::new());
-        for order in &orders {
-            let requests = self.origin_requests.get(order["id"].as_str().unwrap());
-            keys.extend(requests.map(|requests| &requests.idempotency_key));
-            if order["isCancelled"] == true {
-                assert!(requests.is_none() && order["responses"] == json!([]), "{order} was sent");
-                continue;
-            }
-            let [response] = &order["responses"].as_array().unwrap()[..] else {
-                panic!("{order} was handled twice")
-            };
-            let effects =
-                Vec::from_iter(requests.into_iter().flat_map(|requests| requests.attempts.values().copied()));
-            assert!(effects.len() <= MAX_ATTEMPTS, "{order} had {} attempts", effects.len());
-            assert!(
-                response[1] == true || effects.contains(&true) == (response[0] == 200),
-                "{order} had the effects {effects:?}"
-            );
-        }
-        assert_eq!(
-            keys.len(),
-            self.origin_requests.len(),
-            "a request has no committed order, or shares its key"
-        );
-        self.wait_until("no entry of an action is left", |world| {
-            world.get_leader_version().count_actions() == (0, 0)
-        });
-        for row in self.read_table("changes") {
-            assert!(
-                row["signs"].as_str().unwrap().chars().zip("+-".chars().cycle()).all(|(a, b)| a == b),
-                "{row} does not alternate"
-            );
-        }
-    }
 }
 
 #[test]
@@ -114,8 +55,7 @@ fn actions_and_presence_keep_their_promises_under_random_faults() {
     for round in 0..20 {
         let create_config = move |seed| {
             let mut config = Config::draw(&mut Random::seed_from_u64(round * 100 + seed));
-            // A crash inside a task fails it for good, and lost records leave requests without their orders.
-            config.faults.retain(|fault| ![Fault::CrashInProcedure, Fault::ForcedRecovery].contains(fault));
+            config.disable_order_losses();
             config
         };
         run_with_integrations(create_config, |world| {
