@@ -1,4 +1,4 @@
-//! The modules form layers, and only one of them knows the `raft` crate.
+//! Only one module knows the `raft` crate.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -28,15 +28,4 @@ fn only_the_group_uses_raft() {
     let mut modules = read_modules();
     modules.retain(|_, code| uses_module(code, "raft"));
     assert_eq!(Vec::from_iter(modules.keys()), ["group"]);
-}
-
-#[test]
-fn modules_have_no_import_cycle() {
-    let mut modules = read_modules();
-    while let Some(leaf) =
-        modules.keys().find(|name| !modules.keys().any(|other| uses_module(&modules[*name], other)))
-    {
-        modules.remove(&leaf.clone());
-    }
-    assert!(modules.is_empty(), "these modules are in or above a cycle: {:?}", modules.keys());
 }

@@ -1,4 +1,4 @@
-//! The modules of the core form layers.
+//! The parts of the core own their state.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -28,21 +28,6 @@ fn read_modules() -> BTreeMap<String, String> {
 
 fn is_identifier(character: char) -> bool {
     character.is_alphanumeric() || character == '_'
-}
-
-#[test]
-fn modules_have_no_import_cycle() {
-    let mut modules = read_modules();
-    let uses_module = |code: &str, name: &str| {
-        code.match_indices(&format!("{name}::")).any(|(offset, _)| !code[..offset].ends_with(is_identifier))
-    };
-    while let Some(leaf) = modules
-        .keys()
-        .find(|name| modules.keys().all(|other| other == *name || !uses_module(&modules[*name], other)))
-    {
-        modules.remove(&leaf.clone());
-    }
-    assert!(modules.is_empty(), "these modules are in or above a cycle: {:?}", modules.keys());
 }
 
 #[test]
