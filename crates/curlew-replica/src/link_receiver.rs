@@ -3,7 +3,6 @@
 //! Mutations go to the executor and queries to the query queue, each as one batch. The router sees only the other
 //! requests, the queries that must wait, and everything while the node does not serve.
 
-use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use crate::query_worker::QueryRequest;
 use crate::route::{Route, choose_call_route};
 use crate::{
     ClockOffset, ExecutorInput, LinkId, Mutation, Outbox, Output, QueryQueue, ReceivedMutation, ReplyAddress,
-    RouterInput, WorkId,
+    RouterInput,
 };
 
 /// The calls a second that a node takes one by one. A batch costs it a wake-up, two system calls and at least two
@@ -102,7 +101,7 @@ impl LinkReceiver {
         };
         let (mut mutations, mut queries, mut others) = (Vec::new(), Vec::new(), Vec::new());
         let (mut routes, request_count) = (Vec::new(), requests.len());
-        let (catalog, blamed_work) = (version.catalog(), LazyCell::new(|| self.queries.get_blamed_work()));
+        let catalog = version.catalog();
         for request in requests {
             let LinkRequest::Call { id, call } = request else {
                 others.push(request);
@@ -113,16 +112,11 @@ impl LinkReceiver {
                 Route::Mutate if is_leader => {
                     let (address, share) =
                         (outbox.start_call(now, address, catalog, &call.name), choose_share(catalog, &call));
-                    let mut mutation = Mutation::from_call(call);
-                    let work_id = WorkId::from_call(&mutation);
-                    if !blamed_work.contains(|| work_id) {
-                        work_id.run_work(|| mutation.prepare_execution(&version));
-                    }
                     if mutations.is_empty() {
                         mutations.reserve_exact(request_count);
                         routes.reserve_exact(request_count);
                     }
-                    mutations.push(mutation);
+                    mutations.push(Mutation::from_call(call));
                     routes.push((share, address));
                 }
                 Route::Mutate => outbox.redirect(address, false),
@@ -146,6 +140,7 @@ impl LinkReceiver {
             self.count_batch(link, auth.get_caller(), mutations.len() + queries.len());
         }
         if !mutations.is_empty() {
+            Mutation::prepare_batch(&mut mutations, &version, &self.queries.get_blamed_work());
             outbox.push(Output::Executor(ExecutorInput::Calls(ReceivedMutation::from_batch(
                 now, mutations, routes,
             ))));

@@ -14,6 +14,7 @@ use curlew_types::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::executor::BlamedWork;
 use crate::{Outbox, ReplyAddress, WorkId};
 
 /// Larger arguments are checked in the call's turn, where that time counts against its caller's share.
@@ -84,6 +85,22 @@ impl Mutation {
 
     /// Searches `version` for the call's session, and checks small arguments. It decides nothing.
     pub fn prepare_execution(&mut self, version: &Version) {
+        Self::prepare_batch(std::slice::from_mut(self), version, &BlamedWork::default());
+    }
+
+    /// Runs [`Self::prepare_execution`] for each of `mutations` that is not in `blamed_work`.
+    pub(crate) fn prepare_batch(mutations: &mut [Self], version: &Version, blamed_work: &BlamedWork) {
+        let admissions = version
+            .prepare_admissions(mutations.iter().map(|call| (call.auth.subject.as_deref(), &call.call_id)));
+        for (mutation, admission) in mutations.iter_mut().zip(admissions) {
+            let work_id = WorkId::from_call(mutation);
+            if !blamed_work.contains(|| work_id) {
+                work_id.run_work(|| mutation.prepare_with_admission(version, admission));
+            }
+        }
+    }
+
+    fn prepare_with_admission(&mut self, version: &Version, admission: PreparedAdmission) {
         let check_arguments = || {
             let procedure = version.catalog().get_procedure(&self.name)?;
             let checked =
@@ -92,7 +109,7 @@ impl Mutation {
             (checked.0.len() <= 2 * MAX_PREPARED_ARGUMENT_BYTES).then_some(checked)
         };
         self.preparation = (version.epoch() == self.epoch).then(|| Preparation {
-            admission: version.prepare_admission(self.auth.subject.as_deref(), &self.call_id),
+            admission,
             deploy_seq: version.get_deploy_seq(),
             checked_arguments: (self.arguments.payload.0.len() <= MAX_PREPARED_ARGUMENT_BYTES)
                 .then(check_arguments)
