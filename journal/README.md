@@ -168,6 +168,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 
 - [The simulator](simulator.md)
 - [Checking recovery in the simulator and in a model](checking-recovery.md)
+- [One dispatcher, wider seeds, and the last runs of the simulator](final-simulation.md)
 - [A review of new unsafe code and changed tests](review-of-unsafe-code-and-tests.md)
 - [The history checker](history-checker.md)
 - [Fault tests on real processes](fault-tests.md)

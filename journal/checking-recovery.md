@@ -110,6 +110,8 @@ The older seeds now take other courses, so their corrections follow the diagnose
 
 ### Still missing
 
+[Later work](final-simulation.md) did the first, third and fourth of these.
+
 - Random seeds have no replica, long-distance link, action or presence. The spare node could be the replica, and `check_orders` could run in seeds without a lossy recovery.
 - The overload scenario's backlog bound is still the [weaker one](review-of-unsafe-code-and-tests.md).
 - The node and the simulator have separate dispatchers. Only the node's passes `Blame` to the query queue and the inspector.

@@ -1,0 +1,74 @@
+# One dispatcher, wider seeds, and the last runs of the simulator
+
+All runs used one 32-core Xeon that was busy with builds and benchmarks. The diagnoses are model-labelled.
+
+## One dispatcher
+
+The node and the simulator each routed the machines' outputs, and only the node did three things. It sent a link's responses
+after a step's other outputs, it did not wake the router for executed calls, and it passed a blame to the query queue and the inspector.
+`dispatch_outputs` now makes these decisions for both. Each host only maps a `Delivery` to its queues and sockets.
+
+| Rejected option | Why |
+|---|---|
+| A trait with a method for each destination | Twenty one-line methods in each host, and no more shared logic. |
+| Sending a blame through the router, which would pass it on | A resent call could reach the executor first, and the crashed thread may hold the router's lock. |
+
+All ten ranges of 200 seeds then failed at once, because a blamed live query fails with `procedure_failed`. That is documented, but had never been simulated.
+The check accepts the error for as many distinct queries as nodes have crashed in.
+
+## A proof of a majority that expired on a lossy link
+
+The new dispatcher gave every scenario's seeds another course, and `links_of_100_ms_with_loss_cause_no_election_and_move_no_stream` failed.
+With 60 seeds for each scenario in place of 10 (`CURLEW_SCENARIO_SEEDS=60`), it failed in 2, and the 118 other tests in none.
+So about three in ten unrelated changes would have broken it.
+
+A follower stopped serving for 80 ms, because its proof of a majority passed 1 s. The proof's age had three parts, each of which can include a retransmission of 300 ms:
+the leader's own proof, the heartbeat's delay, and the delay of the follower's *latest response*, by which the leader converted the time to the follower's clock.
+The third is avoidable, since every response gives a lower bound of the clocks' offset. The leader now keeps the highest bound, less 1% of the elapsed time for drift,
+and drops it if a response shows that the follower's clock has stopped (`clock_offset.rs`). The scenario then passed 300 of 300 seeds, unchanged.
+
+A wrong guess was that the latest response is nearly always prompt, because a retransmission ends in a burst. A second loss within the burst leaves a late one as the latest.
+
+## Wider seeds
+
+Random seeds gained slow and lossy links, a replica, and actions with presence. The manual had said that scenarios cover replicas, but none did.
+
+The first 1,000 seeds had one failure, which was outside the fault model: a replica started a recovered epoch as its only voter, and then lost its disk. The cluster asked for another
+`curlew recover`, as it should. The replica's disk is now damaged only while no other is.
+
+Seeds with a split or a restore still have no replica and no actions, and no seed promotes or demotes a member.
+
+The traces also show that a node which has just started or joined can advise `curlew recover --lost` for some tens of milliseconds, until its peers answer. That was not changed.
+
+## Planted bugs
+
+The first whole run on the new engine caught 61 of 63, with `--count 3000`.
+
+| Bug | Result | Repair |
+|---|---|---|
+| `fire-task-twice` | Its edit still matched, but did not compile, which ended the run. | It names the function's module. `plant` reports such an error and goes on. |
+| `release-own-parked-attempts` | Missed, also by its scenario. The new scheduler parks a call before it enters the window, which ends the livelock by itself. | The planted bug removes both guards. |
+
+## Import cycles
+
+Two tests each checked one directory, by searching for module names. `scripts/check_import_cycles.py` replaces them. It follows re-exports to the file that defines an item,
+and so it found 24 groups of files that import each other, in 10 of the 15 crates that it reads.
+
+Moving shared types to their own files removed every cycle of `curlew-storage`, `curlew-protocol` and `curlew-queue`, of the node's transport and of the gateway's server, and most of those in `curlew-types` and `curlew-node`.
+**The goal of no cycle is missed.** `scripts/import_cycles.txt` lists the imports that close the remaining ones, and CI rejects any other.
+
+| Crate | Listed imports | What removing them takes |
+|---|--:|---|
+| `curlew-replica` | 50 | `Output` names every machine's inputs, whose types have methods that take an `Outbox`. About 70 types would move to a lower layer, and their fields would no longer be private. |
+| `curlew-state` | 41 | `Version`, `Overlay` and `Transaction` get methods in many files, and hold those files' types. The state must be split, not only moved. |
+| `curlew-compiler` | 24 | Builtins call back into the interpreter. An indirection would be on the path of every call. |
+| Five others | 15 | Mostly pairs of types that refer to each other. |
+
+## Duplicates
+
+A search for six or more identical lines found 19 pairs in Rust source. Those that were read are parameter lists, fields of command-line options, or test set-up. None was merged. A search for public items that nothing uses found none.
+The record codec (`batch/codec.rs`), the WebSocket framing (`curlew-websocket`) and the running of a call (`Interpreter`) already stood once.
+
+## The mixed-version scenario
+
+CI ran it without the feature `test-next-version`, so it returned before the last member's upgrade, and never finalized one. The job `build_next_version` now runs it with the feature, for 80 s more.
