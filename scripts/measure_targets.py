@@ -21,13 +21,17 @@ from pathlib import Path
 from local_cluster import BINARY, NODE_COUNT, ROOT, Cluster
 from time_features import APP_DIRECTORY, CASES, RUST_DRIVER, SEED_PART_COUNT, measure_call_ms, mint_token
 
-BULK_ROW_COUNT = 5_000_000
+BULK_ROW_COUNT = 2_000_000
 IDLE_DURATION_S = 4
 LONE_CALL_DURATION_MS = 1000
 RATE_FIELDS = "uniform_writes_per_s zipf_writes_per_s"
 LATENCY_FIELDS = "write_p50_ms write_p99_ms delivery_p99_ms read_p99_ms"
 FAILURE_FIELDS = "failed_write_count failed_read_count"
-CAPACITY_FIELDS = f"capacity_passed late_share late_seconds remaining_late_share writes_per_s {FAILURE_FIELDS}"
+CAPACITY_FIELDS = (
+    f"capacity_passed late_share late_seconds remaining_late_share writes_per_s delivery_p99_ms {FAILURE_FIELDS}"
+)
+LINK_LOAD = "national --link-load --duration-s 12"
+MAX_WRITES = "max-writes --rows 1000000 --connections 15000 --duration-s 10"
 SMALL_SIZES = "--rows 200000 --tasks 50000 --connections 10000"
 
 
@@ -46,17 +50,23 @@ PROFILES = {
     "forum": Profile("forum --duration-s 4", RATE_FIELDS),
     "forum-no-compile": Profile("forum --duration-s 4 --node-argument=--no-compile", RATE_FIELDS),
     "peak": Profile(
-        "peak --rows 2000000 --duration-s 8 --restart",
+        "peak --rows 2000000 --duration-s 6 --restart",
         f"late_share node_cores server_cores {LATENCY_FIELDS} max_rss_bytes restart_ms",
     ),
-    "capacity": Profile("capacity --multiple 10 --rows 2000000 --duration-s 14", CAPACITY_FIELDS),
+    "capacity-7": Profile("capacity --multiple 7 --rows 2000000 --duration-s 14", CAPACITY_FIELDS),
+    "capacity-8": Profile("capacity --multiple 8 --rows 2000000 --duration-s 14", CAPACITY_FIELDS),
+    "capacity-10": Profile("capacity --multiple 10 --rows 2000000 --duration-s 14", CAPACITY_FIELDS),
     "national": Profile("national --scale 0.3 --rows 3000000 --duration-s 14", CAPACITY_FIELDS),
-    "link-load": Profile("national --link-load --multiple 2 --rows 20000000 --duration-s 14", CAPACITY_FIELDS),
-    "max-writes": Profile(
-        "max-writes --rows 1000000 --connections 15000 --duration-s 10", "writes_per_s write_p99_ms server_cores"
+    "link-load-1": Profile(f"{LINK_LOAD} --scale 0.5 --multiple 2 --rows 3000000 --tasks 600000", CAPACITY_FIELDS),
+    "link-load-2": Profile(f"{LINK_LOAD} --multiple 2 --rows 20000000", CAPACITY_FIELDS),
+    "max-writes": Profile(MAX_WRITES, "writes_per_s write_p99_ms server_cores"),
+    "valkey": Profile(f"{MAX_WRITES} --peer valkey --peer-only", "peer_writes_per_s peer_write_p99_ms"),
+    "live-queries": Profile(
+        "live-queries --rows 2000000 --duration-s 12",
+        "node_cores watch_p50_ms watch_late_share watch_remaining_late_share watch_recovery_ms write_p50_ms",
     ),
     "timer-burst": Profile(
-        "timer-burst --rows 2000000 --duration-s 21", "burst_lateness_max_ms burst_write_p99_ms failed_write_count"
+        "timer-burst --rows 1000000 --duration-s 12", "burst_lateness_max_ms burst_write_p99_ms failed_write_count"
     ),
     "hot-room": Profile(
         "hot-room --rows 700000 --duration-s 6", "hot_delivery_p99_ms write_p99_ms ordinary_delivery_p99_ms"
@@ -71,9 +81,6 @@ PROFILES = {
     ),
     "two-cores": Profile(
         f"peak {SMALL_SIZES} --duration-s 6", f"server_cores {LATENCY_FIELDS} max_rss_bytes", node_core_count=2
-    ),
-    "lone-transfer": Profile(
-        "transfer --rows 1000 --connections 1 --in-flight 1 --duration-s 3", "write_p50_ms write_p99_ms writes_per_s"
     ),
 }
 
