@@ -52,7 +52,7 @@ The first whole run on the new engine caught 61 of 63, with `--count 3000`.
 ## Import cycles
 
 Two tests each checked one directory, by searching for module names. `scripts/check_import_cycles.py` replaces them. It follows re-exports to the file that defines an item,
-and so it found 24 groups of files that import each other, in 10 of the 15 crates that it reads.
+and so it found over 20 groups of files that import each other, in 11 of the 15 crates that it reads.
 
 Moving shared types to their own files removed every cycle of `curlew-storage`, `curlew-protocol` and `curlew-queue`, of the node's transport and of the gateway's server, and most of those in `curlew-types` and `curlew-node`.
 **The goal of no cycle is missed.** `scripts/import_cycles.txt` lists the imports that close the remaining ones, and CI rejects any other.

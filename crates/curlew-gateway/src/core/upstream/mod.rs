@@ -388,7 +388,9 @@ impl Upstream {
         // A node that is no member lists those of whichever cluster it has heard of, unless that one removed it.
         let is_member = members.iter().any(|member| member.name == status.node.name);
         let is_removed = is_local && status.unavailable == Some(UnavailableReason::ShuttingDown);
-        if (is_member || is_removed) && (is_active || (is_local && self.active.is_none())) {
+        // A shard without a stream cannot wait for the active link's list: that node may be removed before it sends one.
+        let is_current = is_authoritative && status.unavailable.is_none();
+        if (is_member || is_removed) && (is_active || is_current || (is_local && self.active.is_none())) {
             self.standbys.update_members(
                 now,
                 members.iter().filter(|member| is_remote(member)),
