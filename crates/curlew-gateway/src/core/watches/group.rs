@@ -49,6 +49,15 @@ struct Member {
 }
 
 impl Member {
+    /// Returns whether the client was sent the link's result at `seq`. Two runs at one sequence number can differ, by
+    /// their time or by an error of the node.
+    fn has_result_at(&self, link: &LinkView<'_>, seq: Seq) -> bool {
+        let result = link.get_binding(self).and_then(|binding| link.evaluations.find_result(binding, seq));
+        result
+            .zip(self.sent_result.as_ref())
+            .is_some_and(|(result, sent_result)| Arc::ptr_eq(result, sent_result))
+    }
+
     /// Returns the update that gives the client the result at `seq`, which must be in a valid range.
     fn take_update(&mut self, link: &LinkView<'_>, seq: Seq) -> Update {
         let result = link.get_binding(self).and_then(|binding| link.evaluations.find_result(binding, seq));
@@ -354,8 +363,9 @@ impl Group {
             let member = &mut self.members[candidate.member_index];
             let open_start =
                 link.get_binding(member).and_then(|binding| link.evaluations.get_open_start(binding));
-            member.is_settled =
-                member.status == Status::Live && open_start.is_some_and(|start| start <= self.seq);
+            member.is_settled = member.status == Status::Live
+                && open_start.is_some_and(|start| start <= self.seq)
+                && member.has_result_at(link, self.seq);
             if !member.is_settled {
                 self.unsettled_ids.push(member.frame_id);
                 is_waiting |= member.status != Status::Excluded;
@@ -368,5 +378,74 @@ impl Group {
         let times =
             [self.behind_since.map(|since| since + MAX_LAG), can_rejoin.then(|| link.now + REJOIN_DELAY)];
         WakeConditions { time: times.into_iter().flatten().min(), seq: wake_seq }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_protocol::Encoding;
+    use curlew_protocol::watch_link::{EvaluationId, EvaluationUpdate, ResultChange, WatchId};
+    use curlew_types::{Arguments, Auth, Cursor, Dialect, Epoch, Payload};
+
+    use super::super::encoding::{Recipient, UpdateCache, WatchCounts};
+    use super::super::registrations::{WatchedQuery, Watcher};
+    use super::*;
+
+    const NOW: Duration = Duration::ZERO;
+
+    #[derive(Default)]
+    struct Connection {
+        group: Group,
+        registrations: Registrations,
+        evaluations: Evaluations,
+    }
+
+    impl Connection {
+        fn add_watch(&mut self, frame_id: u64) -> WatchKey {
+            let arguments = Arguments { payload: Payload::EMPTY_OBJECT, dialect: Dialect::Json };
+            let query = WatchedQuery { name: "list".into(), arguments, after: None };
+            let watcher = Watcher { connection: Default::default(), frame_id };
+            let key = self.registrations.add_watch(NOW, watcher, Arc::new(Auth::ANONYMOUS), query);
+            self.group.add_watch(frame_id, key);
+            key
+        }
+
+        /// Binds `key` to a new evaluation with `value` at record 1, and returns the frames that the client then gets.
+        fn bind_watch(&mut self, key: WatchKey, value: &str) -> String {
+            let Self { group, registrations, evaluations } = self;
+            let (frame_id, since) =
+                (registrations.get_watcher(key).frame_id, Cursor::end_of(Epoch(1), Seq(1)));
+            let (handler, result) =
+                (EvaluationId(frame_id), ResultChange::Whole(Ok(Payload::from_value(&value).unwrap())));
+            let update = EvaluationUpdate {
+                evaluation: handler,
+                result,
+                valid_from: since,
+                valid_through: None,
+                is_lagging: false,
+            };
+            evaluations.apply_update(NOW, update).unwrap();
+            evaluations.advance_cursor(NOW, since);
+            registrations.bind_watch(key, Binding { watch: WatchId(frame_id), handler, access: None, since });
+            let (mut cache, mut counts) = (UpdateCache::default(), WatchCounts::default());
+            let recipient = Recipient { encoding: Some(Encoding::Json), is_admin: false };
+            let mut writer = FrameWriter::new(&mut cache, &mut counts, recipient, Some(since));
+            group.advance(&LinkView { now: NOW, registrations, evaluations, is_overdue: false }, &mut writer);
+            String::from_utf8_lossy(&writer.into_output()).into_owned()
+        }
+    }
+
+    #[test]
+    fn another_result_at_the_same_seq_is_sent_once_all_watches_are_bound_again() {
+        let mut connection = Connection::default();
+        let keys = [1, 2].map(|frame_id| connection.add_watch(frame_id));
+        assert!(keys.iter().all(|&key| connection.bind_watch(key, "old").contains("old")));
+        for (key, frame_id) in keys.into_iter().zip(1..) {
+            connection.registrations.restart_watch(key, NOW, None);
+            connection.group.unsettle_watch(frame_id);
+        }
+        connection.evaluations.clear();
+        assert_eq!(connection.bind_watch(keys[0], "new"), "");
+        assert!(connection.bind_watch(keys[1], "old").contains("new"));
     }
 }
