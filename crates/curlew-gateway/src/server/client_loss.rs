@@ -18,6 +18,8 @@ const SAMPLE_DURATION: Duration = Duration::from_millis(400);
 const WINDOW_DURATION: Duration = Duration::from_secs(3);
 /// The time constant of the baseline's moving average.
 const BASELINE_DURATION: Duration = Duration::from_secs(600);
+/// The weight in the baseline of the samples of a degraded period. A short past would soon take the fault for normal.
+const DEGRADED_WEIGHT: f64 = 0.02;
 /// Chance alone exceeds twice the expected number of lossy clients by this many in about one window of a million.
 const CLIENT_COUNT_MARGIN: f64 = 8.0;
 /// A connection is *delayed* if its round trip exceeds its shortest by this, which delayed acknowledgements do not cause.
@@ -47,6 +49,7 @@ pub(super) struct LossWindow {
     past_sample_count: f64,
     past_delayed_count: f64,
     updated_at: Option<Instant>,
+    is_degraded: bool,
 }
 
 impl LossWindow {
@@ -58,14 +61,16 @@ impl LossWindow {
         self.past_loss_count *= weight;
         self.past_sample_count *= weight;
         self.past_delayed_count *= weight;
+        let weight = if self.is_degraded { DEGRADED_WEIGHT } else { 1.0 };
         while let Some(sample) = self.samples.pop_front_if(|sample| now >= sample.ended_at + WINDOW_DURATION)
         {
-            self.past_segment_count += f64::from(sample.segment_count);
-            self.past_loss_count += f64::from(sample.has_loss);
-            self.past_sample_count += 1.0;
-            self.past_delayed_count += f64::from(sample.is_delayed);
+            self.past_segment_count += weight * f64::from(sample.segment_count);
+            self.past_loss_count += weight * f64::from(sample.has_loss);
+            self.past_sample_count += weight;
+            self.past_delayed_count += weight * f64::from(sample.is_delayed);
         }
         let excess = self.compute_lossy_excess().max(self.compute_delayed_excess());
+        self.is_degraded = excess >= 1.0;
         SIGNIFICANT_DELAY.mul_f64(excess.max(0.0)).min(MAX_DELAY)
     }
 
@@ -158,25 +163,27 @@ mod tests {
 
     /// Samples one segment to each of 1,000 clients a second, and returns the first second with an excess.
     fn find_excess_time_s(has_loss: impl Fn(u64, u64) -> bool) -> Option<u64> {
-        find_degradation_time_s(has_loss, |_, _| false)
+        list_degraded_times_s(has_loss, |_, _| false).first().copied()
     }
 
-    fn find_degradation_time_s(
+    fn list_degraded_times_s(
         has_loss: impl Fn(u64, u64) -> bool,
         is_delayed: impl Fn(u64, u64) -> bool,
-    ) -> Option<u64> {
+    ) -> Vec<u64> {
         let (mut window, start) = (LossWindow::default(), Instant::now());
-        (0..60).find(|&time_s| {
-            let ended_at = start + Duration::from_secs(time_s);
-            window.samples.extend((0..1000).map(|index| Sample {
-                ended_at,
-                descriptor: index as RawFd,
-                segment_count: 1,
-                has_loss: has_loss(time_s, index),
-                is_delayed: is_delayed(time_s, index),
-            }));
-            window.measure_excess_delay(ended_at) > SIGNIFICANT_DELAY
-        })
+        (0..60)
+            .filter(|&time_s| {
+                let ended_at = start + Duration::from_secs(time_s);
+                window.samples.extend((0..1000).map(|index| Sample {
+                    ended_at,
+                    descriptor: index as RawFd,
+                    segment_count: 1,
+                    has_loss: has_loss(time_s, index),
+                    is_delayed: is_delayed(time_s, index),
+                }));
+                window.measure_excess_delay(ended_at) > SIGNIFICANT_DELAY
+            })
+            .collect()
     }
 
     #[test]
@@ -186,9 +193,15 @@ mod tests {
 
     #[test]
     fn a_new_delay_of_most_clients_is_an_excess_but_a_constant_one_or_that_of_a_minority_is_not() {
-        assert_eq!(find_degradation_time_s(|_, _| false, |time_s, _| time_s >= 30), Some(31));
-        assert_eq!(find_degradation_time_s(|_, _| false, |_, index| index % 5 > 0), None);
-        assert_eq!(find_degradation_time_s(|_, _| false, |time_s, index| time_s >= 30 && index < 300), None);
+        assert_eq!(list_degraded_times_s(|_, _| false, |time_s, _| time_s >= 30), Vec::from_iter(31..60));
+        assert!(list_degraded_times_s(|_, _| false, |_, index| index % 5 > 0).is_empty());
+        assert!(list_degraded_times_s(|_, _| false, |time_s, index| time_s >= 30 && index < 300).is_empty());
+    }
+
+    #[test]
+    fn loss_that_starts_early_stays_an_excess() {
+        let has_loss = |time_s, index| time_s >= 6 && index % 10 == time_s % 10;
+        assert_eq!(list_degraded_times_s(has_loss, |_, _| false), Vec::from_iter(6..60));
     }
 
     #[test]

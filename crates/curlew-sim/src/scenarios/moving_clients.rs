@@ -136,6 +136,28 @@ fn the_clients_of_a_slow_gateway_leave_it_and_no_others_move() {
 }
 
 #[test]
+fn the_clients_of_a_slow_followers_embedded_gateway_leave_it() {
+    let create_config = |seed| Config {
+        max_requests_per_s: u32::MAX,
+        max_queued_mutations: 1 << 15,
+        ..create_calm_config(3, seed)
+    };
+    run_worlds(create_config, |world| {
+        world.set_up_cluster();
+        let leader = world.find_leader().expect("a node leads");
+        let [slow, other] = [1, 2].map(|offset| (leader + offset) % 3);
+        world.add_listening_sessions(12, &[0, 1, 2]);
+        (0..3).for_each(|node| world.add_listening_sessions(1, &[node]));
+        run_posts(world, 2000);
+        let distance =
+            LongDistance { one_way_delay: ms(50), loss_probability: 0.0, retransmission_delay: ms(0) };
+        world.network.set_distance(&list_routes_between(&[slow], &[leader, other]), Some(distance));
+        run_posts(world, 5000);
+        assert_eq!(world.count_sessions_at(slow), 1);
+    });
+}
+
+#[test]
 fn no_client_moves_while_most_gateways_are_as_slow() {
     for slow_count in [2, 3] {
         run_with_gateways(|world, gateways| {

@@ -45,7 +45,7 @@ impl HealthMonitor {
     pub(super) fn measure_links<'a>(
         &mut self,
         now: Duration,
-        links: impl Iterator<Item = &'a Link>,
+        links: impl Iterator<Item = &'a Link> + Clone,
         timer_delay: Duration,
     ) {
         self.baselines.retain(|_, (_, measured_at)| now < *measured_at + BASELINE_LIFETIME);
@@ -59,17 +59,20 @@ impl HealthMonitor {
             let counted = &round_trips[..round_trips.len() - IGNORED_PROBE_COUNT];
             Some((counted.iter().sum::<Duration>() / counted.len() as u32 - baseline.0, baseline.0))
         };
+        // An embedded gateway probes few other nodes while it is healthy, and slow ones are compared with it.
+        let has_local_link = links.clone().any(|link| link.target == LinkTarget::Local);
         let mut paths =
             Vec::from_iter(links.filter(|link| link.target != LinkTarget::Local).filter_map(measure_link));
         // One slow node says nothing about this gateway.
         paths.sort_unstable();
         self.has_slow_path =
             paths.pop().is_some_and(|(excess, baseline)| is_clearly_slower(baseline + excess, baseline));
-        self.measurement = (!paths.is_empty()).then(|| {
+        self.measurement = (!paths.is_empty() || has_local_link).then(|| {
             let (excess, baseline) = paths
                 .iter()
                 .fold(Default::default(), |sum: (Duration, Duration), path| (sum.0 + path.0, sum.1 + path.1));
-            (baseline / paths.len() as u32, excess / paths.len() as u32 + timer_delay + self.client_delay)
+            let path_count = paths.len().max(1) as u32;
+            (baseline / path_count, excess / path_count + timer_delay + self.client_delay)
         });
         if self.is_slow() {
             self.degraded_until = now + RECOVERY_REPORT_DURATION;
