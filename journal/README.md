@@ -70,6 +70,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [One table of calls](table-of-calls.md)
 - [The leader's path: batched steps and paced rounds](leader-path.md)
 - [What limits the executor's thread](executor-thread.md)
+- [A core for the executor, and `national` on its nodes](executor-core.md)
 - [Keeping a burst of tasks from delaying other work](task-bursts.md)
 - [Cron follows Vixie's rule for the day and the weekday](cron-day-rule.md)
 - [Pausing a procedure or task](pausing.md)

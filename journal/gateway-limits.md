@@ -28,7 +28,7 @@ c7535137 on a 32-core AMD EPYC virtual machine, with five nodes and fsync. Each 
 | Cores of the gateways | 8.6, 8.9, 8.7 | 10.3, 10.6, 12.2 |
 | Cores of the generator | 8.7, 8.7, 8.8 | 10.9, 11.4, 10.3 |
 
-The failed writes of `national` were not examined.
+The failed writes of `national` are [probably overtaken positions](executor-core.md#the-few-failed-writes).
 
 | `hot-room --rows 700000 --duration-s 6` | Pacing delay of 90 ms, the default | 70 ms |
 |---|---|---|

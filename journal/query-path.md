@@ -11,7 +11,7 @@ The workers' profile had 12% in wake-ups, 10% in the allocator, 8% in copies, 6%
 Flushing whenever a worker is idle was rejected, because that happens after every batch.
 
 **Batches of jobs (95722fd2).** A worker takes up to 48 waiting jobs of one link at once, so it usually runs the batch that it has read, and wakes no helper. A private list was rejected, because
-one slow query would hold up the rest for a second. Any thread takes back a batch that is 0.5 ms old. Jobs that need the fair order, and those of slow callers, are never batched.
+one slow query would hold up the rest for a second. Any thread takes back a batch that is 0.5 ms old. Jobs of slow callers are never batched. Neither were those in fair order, [until later](executor-core.md#why-reads-failed).
 
 The cost: if nothing else arrives, up to 48 more queries of one link can wait behind a slow one until the next tick, within 100 ms. Before, up to 16 did.
 

@@ -34,5 +34,5 @@ In the first run of each, the host was busy: the virtual CPUs waited 188 s and 7
 
 - Paced rounds and fewer wake-ups came with 1.5 ms more for each write, and twice the read p99, at `peak`.
 - At eight times the peak, the gateways and the generator take 17 cores and the nodes 8. So cheaper nodes alone cannot carry ten times.
-- The cause of `national`'s failed reads was not examined. Neither was the share of the 197,523 moves that came from gateways that withdrew.
+- The cause of `national`'s failed reads was [found later](executor-core.md#why-reads-failed). The share of the 197,523 moves that came from gateways that withdrew was not examined.
 - The profiles behind the misses are in the entries on [compiled handlers](compiled-handlers.md), [the table of calls](table-of-calls.md), [cells](cells.md) and [a call's cost in a gateway](gateway-call-cost.md).
