@@ -32,3 +32,7 @@ It cannot help a schedule whose occurrences are exactly the shift apart, such as
 
 One run on a shared 32-core machine, without LTO: `curlew-bench rolling-restart --next-binary PATH --rows 500000 --tasks 100000 --connections 4000 --gateways 2 --duration-s 80`.
 Its 21 restarts and the finalization gave no failed call, gap or violation, and a late share of 0.061%. A restart stalled writes for 18 ms at the median, and 101 ms at most.
+
+With all of `peak`'s 200,000 connections, at 56a59e20 with thin LTO and a raised priority on that machine: `curlew-bench rolling-restart --next-binary PATH --rows 2000000 --duration-s 720`.
+The 69 restarts of five nodes and 18 gateways, and the finalization, gave no failed call in 18 million, no gap, no violation and equal state hashes. The late share was 0.043%, and the longest write stall 88 ms.
+An earlier run of 300 s had no result, because the load ended after 35 restarts.
