@@ -122,12 +122,13 @@ impl Log {
         Some(read_seq_range(self.list_data_after(0).next_back()?)?.1)
     }
 
-    /// Returns how many records of this log, which ends in the history of `own`, the history of `other` lacks. It is
-    /// `None` if the retained entries do not show it.
+    /// Returns how many records of this log, which ends in the history of `own`, the history of `other` lacks, whose
+    /// leader has `other_term`. It is `None` if the retained entries do not show it.
     pub fn count_records_outside(
         &self,
         own: &Membership,
         other: &Membership,
+        other_term: u64,
         read_seq_range: ReadSeqRange,
     ) -> Option<u64> {
         let last_seq = self.find_last_seq(read_seq_range);
@@ -137,7 +138,9 @@ impl Log {
             Some((own_fork, other_fork.or((other.history == own_fork.history).then_some(own_fork))?))
         })?;
         // A recovery committed this log's entries through `own_fork`, and a later leader may have replaced any of them.
-        if *own_fork != end && own_fork.last.term < other_fork.last.term {
+        let other_last_term =
+            if other.history == own_fork.history { other_term } else { other_fork.last.term };
+        if *own_fork != end && own_fork.last.term < other_last_term {
             return None;
         }
         let shared = std::cmp::min_by_key(other_fork, own_fork, |fork| fork.last.index);

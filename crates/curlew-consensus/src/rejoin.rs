@@ -177,7 +177,15 @@ fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<R
     if node.get_own_history().is_some_and(|own| own != target.history) || is_forked {
         let kept_prefix @ Some(_) = keep_files(node) else { return Ok(None) };
         let (log, logged) = (node.group.get_log(), node.group.get_log_end_membership());
-        let count = log.count_records_outside(logged, &target, node.context.config.read_seq_range);
+        let reports = node.context.peers.get_recent_reports().map(|(_, report)| report);
+        let target_terms =
+            reports.filter(|report| report.membership_key.0 == target.history).map(|report| report.term);
+        let count = log.count_records_outside(
+            logged,
+            &target,
+            target_terms.fold(0, u64::max),
+            node.context.config.read_seq_range,
+        );
         let missing_record_count = count.filter(|_| !is_forked && !node.writes.is_wal_abandoned());
         report = ReadmitReport { kept_prefix, missing_record_count };
     }

@@ -164,6 +164,25 @@ fn missing_records_are_not_counted_if_a_later_term_may_have_replaced_a_recovered
 }
 
 #[test]
+fn missing_records_are_not_counted_if_the_previous_epoch_may_have_replaced_an_abandoned_tail() {
+    let (mut cluster, [founder, learner, majority @ ..]) = start_cluster::<5>();
+    let epoch = cluster.get_epoch(founder);
+    cluster.isolate(&[founder, learner]);
+    for _ in 0..10 {
+        cluster.propose(founder).unwrap();
+    }
+    commit_on(&mut cluster, &majority, 10);
+    cluster.run_for(seconds(3));
+    cluster.accepts_data_loss = true;
+    start_recovery(&mut cluster, founder, &majority, Some(founder));
+    cluster.wait_until("the epoch starts", |cluster| cluster.get_epoch(founder) != epoch);
+    cluster.kill(learner);
+    cluster.heal();
+    cluster.run_for(seconds(3));
+    assert_eq!(readmit_member(&mut cluster, majority[0], founder).unwrap().missing_record_count, None);
+}
+
+#[test]
 fn member_whose_removal_the_recovery_lost_is_sealed_and_can_be_readmitted() {
     let (mut cluster, [recovered, a, b]) = recover_beside_majority();
     assert_eq!(remove_member(&mut cluster, a, recovered), Ok(()));
