@@ -419,7 +419,7 @@ pub struct NodeLoad {
     /// The delay that the packet loss on most of the node's paths to its peers counts as.
     #[serde(default)]
     pub loss_delay_us: u32,
-    /// Whether some shard avoids the node. It may be slow only under load, so balancing sends it no stream.
+    /// Whether shards have repeatedly left the node. It may be slow only under load, so balancing avoids it.
     #[serde(default)]
     pub is_avoided: bool,
 }

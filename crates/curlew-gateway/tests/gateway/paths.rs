@@ -114,6 +114,17 @@ fn a_stream_moves_to_a_node_with_fewer_streams_only_in_its_turn_and_within_the_m
 }
 
 #[test]
+fn a_stream_whose_queries_wait_moves_even_to_an_avoided_node_with_fewer_streams() {
+    let mut simulation = start_simulation(|_| {});
+    let node = get_streaming_node(&simulation);
+    simulation.cluster.nodes[3 - node].load.is_avoided = true;
+    simulation.cluster.nodes[node].load =
+        NodeLoad { stream_count: 2, is_balancing_turn: true, query_wait_us: 1_000, ..NodeLoad::default() };
+    emit_events(&mut simulation, 1_000);
+    assert_eq!(get_streaming_node(&simulation), 3 - node);
+}
+
+#[test]
 fn paths_that_are_equally_slow_move_nothing() {
     let mut simulation = start_simulation(|_| {});
     for (delay_ms, query_wait_us) in [(200, 0), (0, 200_000), (50, 50_000), (0, 0)] {

@@ -184,7 +184,7 @@ impl Router {
             }
             LinkRequest::Probe { id, padding, has_clients, is_avoiding } => {
                 if is_avoiding {
-                    self.movable_streams.record_avoidance(now.monotonic);
+                    self.movable_streams.record_avoidance(now.monotonic, link);
                 }
                 self.has_served_clients |= has_clients;
                 let padding = create_probe_padding(!padding.is_empty());

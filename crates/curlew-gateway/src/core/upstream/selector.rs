@@ -32,6 +32,8 @@ const MAX_CONFIRMATION_PERIOD: Duration = Duration::from_secs(20);
 /// The base duration of the penalty for a slow path, and for one that stopped, which is often a single pause.
 const SLOW_PENALTY_DURATION: Duration = Duration::from_secs(10);
 const STALL_PENALTY_DURATION: Duration = Duration::from_millis(500);
+/// A node whose queries wait this long needs the others' capacity, so it balances even towards an avoided one.
+const BUSY_QUERY_WAIT_US: u32 = 1_000;
 
 /// The order of the paths within the margin. The least is preferred.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -346,7 +348,9 @@ impl PathSelector {
             return Some(create_proposal(link, Cause::Preferred));
         }
         let link = (links.filter(|link| self.has_balancing_turn && self.get_preference(link) == preference))
-            .filter(|link| !link.get_load().is_avoided)
+            .filter(|link| {
+                !link.get_load().is_avoided || active.get_load().query_wait_us >= BUSY_QUERY_WAIT_US
+            })
             .min_by_key(|link| link.get_load().stream_count)?;
         (link.get_load().stream_count < active.get_load().stream_count.saturating_sub(1))
             .then(|| create_proposal(link, Cause::Balance))
