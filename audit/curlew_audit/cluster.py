@@ -85,6 +85,8 @@ class Cluster:
             stdout=subprocess.PIPE,
             text=True,
             cwd=PACKAGE_PARENT,
+            # Linux shares CPU time between sessions first. In that of the nodes, the proxy would wait behind them.
+            start_new_session=True,
         )
 
     async def start(self) -> None:
