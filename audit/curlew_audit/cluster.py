@@ -17,7 +17,7 @@ from pathlib import Path
 import aiohttp
 
 from curlew_audit.history import Drain, Finding, History, JsonObject
-from curlew_audit.slow_syncs import SlowSyncs
+from curlew_audit.preload import PreloadedLibrary
 
 NODES = ["n1", "n2", "n3", "n4", "n5"]
 REPLICAS = ["r1", "r2"]
@@ -56,7 +56,7 @@ class Cluster:
         self.endpoints = [*self.members, GATEWAY]
         # If set, chooses at each start of a node whether it gets `--no-compile`.
         self.engine_generator: random.Random | None = None
-        self.slow_syncs: SlowSyncs | None = None
+        self.preload: PreloadedLibrary | None = None
         self.node_arguments: list[str] = []
         self.binary = binary
         self.directory = directory
@@ -142,6 +142,15 @@ class Cluster:
         """Returns the address at which `source` reaches `target`."""
         return f"{self.host}:{self.link_ports.get((source, target), self.peer_ports[target])}"
 
+    def map_foreign_ports(self, source: str) -> dict[int, int]:
+        """Maps every other port that leads to a member to the proxy port of `source` for that member."""
+        ports = {(name, name): port for name, port in self.peer_ports.items()} | self.link_ports
+        return {
+            port: self.link_ports[source, target]
+            for (other, target), port in ports.items()
+            if source not in (other, target)
+        }
+
     def get_data_directory(self, name: str) -> Path:
         """Returns a node's `--data-dir`."""
         return self.directory / "data" / name
@@ -179,7 +188,7 @@ class Cluster:
             arguments += ["--secret-file", str(self.gateway_secret_file if name == GATEWAY else self.secret_file)]
             arguments += [f"--allow-origin={origin}" for origin in self.allowed_origins]
             self.history.process_starts.append((name, time.monotonic()))
-            environment = self.slow_syncs.build_environment(name) if self.slow_syncs else None
+            environment = self.preload.build_environment(name, self.map_foreign_ports(name)) if self.preload else None
             with (self.directory / f"{name}.log").open("ab") as log:
                 self.processes[name] = subprocess.Popen(
                     [self.binary, *arguments], stdout=log, stderr=log, env=environment

@@ -195,17 +195,17 @@ class FaultInjector:
         await asyncio.gather(self.block_random_links(), self.transfer_leadership())
 
     async def transfer_during_slow_syncs(self) -> None:
-        assert self.cluster.slow_syncs is not None
-        with self.cluster.slow_syncs.delay_syncs(NODES, self.generator.choice([50, 200, 400])):
+        assert self.cluster.preload is not None
+        with self.cluster.preload.delay_syncs(NODES, self.generator.choice([50, 200, 400])):
             await self.transfer_leadership()
 
     async def stall_syncs_and_kill_leader(self) -> None:
         """Two of the four survivors stall once a successor leads. They answer its heartbeats, but it cannot commit."""
-        assert self.cluster.slow_syncs is not None
-        slow_syncs, leader = self.cluster.slow_syncs, await self.cluster.find_leader()
+        assert self.cluster.preload is not None
+        preload, leader = self.cluster.preload, await self.cluster.find_leader()
         survivors = [name for name in NODES if name != leader]
         # The slow syncs leave time between the election and its first commit.
-        with slow_syncs.delay_syncs(survivors, 200):
+        with preload.delay_syncs(survivors, 200):
             await self.sleep_between(0.5, 1)
             # The leader can still commit and answer the entries that are being synced, and no survivor learns of that.
             self.cluster.block_links((leader, name) for name in survivors)
@@ -217,7 +217,7 @@ class FaultInjector:
                 if (await self.cluster.get_status(successor)).get("role") == "leader":
                     break
             stalled = self.generator.sample([name for name in survivors if name != successor], 2)
-            with slow_syncs.delay_syncs(stalled, 60_000):
+            with preload.delay_syncs(stalled, 60_000):
                 await self.sleep_between(4, 5)
 
     async def deploy_repeatedly(self) -> None:

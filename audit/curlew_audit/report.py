@@ -93,6 +93,7 @@ def count_coverage(history: History, output_directory: Path) -> dict[str, int]:
         "isolated streams": sum(len(measure_notice_delays_s(history, each)) for each in history.isolations),
         "hash comparisons": history.verified_hash_count,
         "checkpoint installs": logs.count("installing a checkpoint"),
+        "redirected connections": logs.count("audit: redirected"),
         "deploys": len(history.deploy_times_s),
         "faults": len(history.faults),
         "market mutations": len({each.operation_id for each in history.market_attempts} - {None}),

@@ -21,8 +21,8 @@ from curlew_audit.listeners import EventStreamListener, Listener, WebSocketListe
 from curlew_audit.market_clients import BurstCaller, MarketListener
 from curlew_audit.movers import MovingListener
 from curlew_audit.operations import Operator, export_table
+from curlew_audit.preload import PreloadedLibrary
 from curlew_audit.revocations import run_revocations
-from curlew_audit.slow_syncs import SlowSyncs
 
 HTTP_CALLER_COUNT = 16
 SESSION_COUNT = 4
@@ -178,7 +178,7 @@ async def record_history(binary: Path, directory: Path, seed: int, duration_s: f
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
         cluster = Cluster(binary, directory, http, history, has_gateway_credential=seed % 2 == 0, replicas=REPLICAS)
         cluster.engine_generator = random.Random(f"{seed}:engines")
-        cluster.slow_syncs = SlowSyncs(directory)
+        cluster.preload = PreloadedLibrary(directory)
         cluster.node_arguments = ["--allow-egress", f"{cluster.host}/32"]
         try:
             await cluster.create()

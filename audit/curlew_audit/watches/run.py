@@ -15,7 +15,7 @@ from curlew_audit.cluster import ENDPOINTS, GATEWAY, PACKAGE_PARENT, RECOVERY_TI
 from curlew_audit.faults import FaultInjector, Injection
 from curlew_audit.history import Fault
 from curlew_audit.operations import Operator
-from curlew_audit.slow_syncs import SlowSyncs
+from curlew_audit.preload import PreloadedLibrary
 from curlew_audit.watches import clients
 from curlew_audit.watches.record import Deploy, WatchHistory
 
@@ -144,7 +144,7 @@ async def record_history(binary: Path, directory: Path, seed: int, duration_s: f
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
         cluster = WatchCluster(binary, directory, http, history, has_gateway_credential=seed % 2 == 0)
         cluster.engine_generator = random.Random(f"{seed}:engines")
-        cluster.slow_syncs = SlowSyncs(directory)
+        cluster.preload = PreloadedLibrary(directory)
         try:
             await cluster.create()
             await run_workload(cluster, history, seed, duration_s)
