@@ -32,6 +32,7 @@ At these rates the executor's thread is always runnable, but it ran only about 7
 | **While it is busy, the executor is bound to one core, and the other threads to the rest** (cfbf3c3d) | Chosen. |
 
 A thread samples the executor's `schedstat` ten times a second. If another process uses the reserved core, the reservation ends for 0.5 s. A node with under six cores reserves none, and a thread whose affinity an operator has set is left alone.
+On an oversubscribed machine the reservation starts and ends repeatedly. Its cost there was not measured.
 
 | Three nodes, in alternating runs | Without | With |
 |---|---|---|

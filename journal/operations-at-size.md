@@ -34,3 +34,19 @@ was **also compiling and running tests** (load average 15 to 90), so the checks 
 | Server cores | 7.74, 7.72, 7.88 | 7.80, 7.94, 7.85 |
 
 The write p99 is about 5% higher, and the rest is within the noise.
+
+## One node with 60 million rows, at 89ef910d
+
+`curlew-bench peak --link-load --nodes 1 --duration-s 120 --restart` ran once on a 32-core Xeon virtual machine with a load average of 115 to 280 from other work. The build had no LTO, and the data directory was in memory.
+
+| | Measured | Target |
+|---|--:|--:|
+| The node's highest resident memory, through seeding, its checkpoints and about 90 s of load | 11.1 GB | 13 GB, met |
+| The checkpoint | 5.5 GB | |
+| Three later restarts without load, at a raised priority, until ready | 26.5, 23.4 and 17.0 s | 30 s, met |
+| Memory after each of them | 10.6 to 10.7 GB | |
+
+Loading the checkpoint took 4.7 to 8.6 s of each restart, and replaying the log the rest.
+
+The node kept up for the first 60 s. A benchmark with a higher priority then left it a third of a core, and it answered almost nothing. Its own restart took over two minutes under that load, and the run was stopped without a check of its history.
+So the memory figure covers one minute of the full rate, in which the event history had yet to fill. Neither catching up at this size nor 200 million rows was measured.
