@@ -49,6 +49,24 @@ The first whole run on the new engine caught 61 of 63, with `--count 3000`.
 | `fire-task-twice` | Its edit still matched, but did not compile, which ended the run. | It names the function's module. `plant` reports such an error and goes on. |
 | `release-own-parked-attempts` | Missed, also by its scenario. The new scheduler parks a call before it enters the window, which ends the livelock by itself. | The planted bug removes both guards. |
 
+A second whole run at 8d6136f5, with the wider seeds, caught all 63. The latest first failure was at seed 692. Without LTO and on four threads, it took about 25 minutes.
+
+## Bugs that the sweeps found
+
+Each has a test that fails without its fix. None lost data.
+
+| Seed, and source | Failure | Cause | Fix |
+|---|---|---|---|
+| 12952 and 15665, at 5503c20f | **A wrong answer.** A live query kept its old result through later commits. | After a switch of nodes, a connection's watches are bound one by one. The first counted as settled because its interval began at the group's sequence number, although no frame could be sent yet. That assumes that two runs at one sequence number agree. Here the new node answered with a blame, whose empty read set no write invalidates. A time limit, or a query that reads the time, can differ too. | A watch is settled only if its client was sent that very result (`watches/group.rs`). Both seeds then pass. |
+| 1844, at 89ef910d | **A wrong answer.** `curlew member readmit` said that the cluster lacks 0 of a node's records. | The node came from an abandoned recovery, which had committed the end of an old leader's log. It returned to the old epoch, whose next leader had replaced those entries. The count looked for a later term only in epochs that another recovery had ended. | It also takes the term of a running epoch, and gives no count. |
+| 7463, at 5503c20f | A standalone gateway never became ready again. | It learned the members only from a status on its active link. Its one address was removed 90 ms after that link became active, before the next status. | A shard that is not serving learns them from any serving node. |
+
+The first could not show while the simulator had a dispatcher of its own. Seeds 8,000 to 21,999 had all passed at 4e73db8c.
+
+## Comparing the engines
+
+`compare_engines 1000000 100000 2` at 5503c20f found no difference in a million new programs, in 19 minutes on two threads. Compiled code finished 868,230 of them.
+
 ## Import cycles
 
 Two tests each checked one directory, by searching for module names. `scripts/check_import_cycles.py` replaces them. It follows re-exports to the file that defines an item,
@@ -72,3 +90,14 @@ The record codec (`batch/codec.rs`), the WebSocket framing (`curlew-websocket`) 
 ## The mixed-version scenario
 
 CI ran it without the feature `test-next-version`, so it returned before the last member's upgrade, and never finalized one. The job `build_next_version` now runs it with the feature, for 80 s more.
+
+## The sweeps
+
+Even seeds run compiled handlers, and odd seeds only QuickJS. Every change to the servers' timing gives all seeds another course, so only the last row speaks of the final code.
+
+| Source | Seeds | Failures |
+|---|---|---|
+| 4e73db8c | 8,000 to 21,999 | None |
+| 5503c20f | 0 to 20,999 | 7463, 12952 and 15665 |
+| 89ef910d | 0 to 9,999 | 1844 |
+| 769c0db3 | 0 to 5,999 | None |
