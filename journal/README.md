@@ -118,6 +118,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [Choosing paths by measurement](path-selection.md)
 - [Which voter leads](leader-placement.md)
 - [Moving the clients of a slow gateway](slow-gateways.md)
+- [Packet loss, and the whole matrix of slow machines](packet-loss.md)
 - [Actions: HTTP requests from the leader](actions.md)
 - [Presence](presence.md)
 - [One table of calls](table-of-calls.md)

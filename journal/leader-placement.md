@@ -40,6 +40,6 @@ Five nodes and three gateways in network namespaces, 2,000 connections and 2,500
 
 ## Limits
 
-- At 1% loss a busy connection has a timeout about every 20 s (calculated), which 16 pings cannot show. The kernel's retransmission counters would.
+- At 1% loss a busy connection has a timeout about every 20 s (calculated), which 16 pings cannot show. The kernel's retransmission counters would, and [now do](packet-loss.md).
 - While an entry of 64 KiB or more is uncommitted, pings show delay and loss, but not a narrow link or a black hole. The 5 s timeout of appends covers the black hole.
 - Two regions whose link has a long round trip confirm a slow leader later: 0.55 s at 20 ms for the largest excess.

@@ -65,7 +65,7 @@ a ready follower which loses a stream out of turn says so for 30 s, doubling, an
 that had paused for 300 ms.
 
 Commit 5a4a636 completes that version, and passes a scenario with 13 gateways. It needs a second rule for a node that has missed a status, and it takes a gateway's
-exit for a fault, which stops the balancing towards its nodes for 30 s. Commit f2785e5 therefore removes it.
+exit for a fault, which stops the balancing towards its nodes for 30 s. Commit f2785e5 therefore removes it. In [the version that stayed](packet-loss.md#streams-that-return-to-a-slow-follower), the shards say why they left.
 
 ## Slow queries are not a slow node
 

@@ -13,7 +13,7 @@ At 46df65c, one gateway of three with 100 ms of delay made half of all deliverie
 The first version dropped the worst path only if there were three or more. An embedded gateway probes only its own node and the leader, so a cut-off leader made a healthy gateway withdraw, and a
 scenario counted eight moves in place of five. The worst path is now always dropped, and one slow path makes the shard probe the others.
 
-The paths to clients are not measured. A fault that spares the gateway's links to the nodes moves no client.
+At this point the paths to clients were not measured. [A later entry](packet-loss.md) adds them, and has newer results.
 
 ## Results
 
