@@ -19,7 +19,7 @@ The documents promised more than [the audit](../audit/README.md) checked.
 | Live queries | Their audit now also uses both engines, leader transfers and the two faults with slow syncs. |
 
 It still has no rolling upgrade between cluster versions, point-in-time restore, endpoint, login or failover to a standby region. The product's own tests cover those.
-No run reached the scale of the brief: each has tens of clients, and a state of tens of megabytes.
+No run reached the scale of the performance targets: each has tens of clients, and a state of tens of megabytes.
 
 ## Three changes that nobody had reviewed
 
