@@ -11,3 +11,4 @@ Each was written before its machines were borrowed.
 4. With 80 million rows for ten minutes: does a node stay within 26 GB and its disk, does a wiped node serve within 60 s, and does the history fit the coordinator? Five such nodes do not fit one machine.
    `--link-load` answers this without the clients' machines.
 5. Do a third of a million clients resume within 30 s when the leader's zone is lost silently, under TLS? Two zones must then hold every socket, which takes 90 gateways. And is scale 1 carried now that the executor has a core of its own?
+6. What is the late share of the whole profile, with a million sockets and 80 million rows for ten minutes? If it is not carried, which scale is, on the same machines?

@@ -107,6 +107,8 @@ pub struct ClientCore {
     rng: ChaCha8Rng,
     endpoint_count: usize,
     endpoint_index: usize,
+    /// The endpoints that are yet to be tried before a failed one is tried again.
+    untried_endpoint_indexes: Vec<usize>,
     phase: Phase,
     /// The move in progress. Only an open connection has one.
     standby: Option<Box<Standby>>,
@@ -163,6 +165,7 @@ impl ClientCore {
             rng,
             endpoint_count,
             endpoint_index: first_index % endpoint_count,
+            untried_endpoint_indexes: Vec::new(),
             phase: Phase::Waiting { connect_at: Duration::ZERO, idle_delay: Duration::ZERO },
             standby: None,
             failure_count: 0,
@@ -227,11 +230,7 @@ impl ClientCore {
             self.promote_standby(now);
             return self.flush_requests(now);
         }
-        // A random first step spreads a dead node's clients. Later steps visit every endpoint.
-        self.endpoint_index = match self.failure_count {
-            0 => self.draw_other_endpoint(),
-            _ => (self.endpoint_index + 1) % self.endpoint_count,
-        };
+        self.endpoint_index = self.draw_next_endpoint();
         let idle_delay = if is_idle { IDLE_TIME.mul_f64(self.rng.random()) } else { Duration::ZERO };
         let connect_at = now + draw_backoff(&mut self.rng, self.failure_count) + idle_delay;
         self.phase = Phase::Waiting { connect_at, idle_delay };
@@ -425,6 +424,19 @@ impl ClientCore {
     fn draw_other_endpoint(&mut self) -> usize {
         let step = if self.endpoint_count > 1 { self.rng.random_range(1..self.endpoint_count) } else { 0 };
         (self.endpoint_index + step) % self.endpoint_count
+    }
+
+    /// Returns the endpoint to try after a failure. The attempts visit every endpoint, in random order: in the order
+    /// of the list, a lost zone's clients would wait for each of its endpoints, and all reach the same live one.
+    fn draw_next_endpoint(&mut self) -> usize {
+        if self.failure_count == 0 || self.untried_endpoint_indexes.is_empty() {
+            self.untried_endpoint_indexes =
+                (0..self.endpoint_count).filter(|index| *index != self.endpoint_index).collect();
+        }
+        match self.untried_endpoint_indexes.len() {
+            0 => self.endpoint_index,
+            count => self.untried_endpoint_indexes.swap_remove(self.rng.random_range(0..count)),
+        }
     }
 
     fn is_answer_owed(&self) -> bool {

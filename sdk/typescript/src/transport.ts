@@ -94,6 +94,8 @@ function toWebSocketUrl(url: string): string {
 export class Transport {
   private readonly socketUrls: string[];
   private urlIndex: number;
+  /** The URLs that are yet to be tried before a failed one is tried again. */
+  private untriedUrlIndexes: number[] = [];
   private readonly token: Token;
   private socket: NodeSocket | undefined;
   private standby: Standby | undefined;
@@ -232,6 +234,20 @@ export class Transport {
     return (this.urlIndex + 1 + Math.floor(Math.random() * (urlCount - 1))) % urlCount;
   }
 
+  /**
+   * Returns the URL to try after a failure. The attempts visit every URL, in random order: in the order of the list,
+   * a lost zone's clients would wait for each of its URLs, and all reach the same live one.
+   */
+  private drawNextUrlIndex(): number {
+    if (this.failureCount === 0 || this.untriedUrlIndexes.length === 0) {
+      this.untriedUrlIndexes = this.socketUrls
+        .map((_, index) => index)
+        .filter((index) => index !== this.urlIndex);
+    }
+    const position = Math.floor(Math.random() * this.untriedUrlIndexes.length);
+    return this.untriedUrlIndexes.splice(position, 1)[0] ?? this.urlIndex;
+  }
+
   private reconnect(reason: string, isTokenExpired = false): void {
     const ageMs = this.connection ? getMonotonicMs() - this.connection.openedAtMs : 0;
     if (ageMs >= STABLE_CONNECTION_AGE_MS) this.failureCount = 0;
@@ -243,9 +259,7 @@ export class Transport {
     }
     const isIdle = !isTokenExpired && this.isIdle();
     this.dropSocket();
-    // A random first step spreads a dead node's clients. Later steps visit every URL.
-    this.urlIndex =
-      this.failureCount === 0 ? this.drawOtherUrlIndex() : (this.urlIndex + 1) % this.socketUrls.length;
+    this.urlIndex = this.drawNextUrlIndex();
     const backoffMs = drawBackoffMs(this.failureCount++);
     this.backoffEndMs = isIdle ? getMonotonicMs() + backoffMs : undefined;
     this.connectTimer.start(backoffMs + (isIdle ? IDLE_TIME_MS * Math.random() : 0), () => this.openSocket());

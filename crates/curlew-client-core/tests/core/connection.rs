@@ -73,6 +73,27 @@ fn attempts_that_time_out_visit_every_endpoint() {
 }
 
 #[test]
+fn clients_of_a_lost_zone_with_adjacent_endpoints_spread_over_the_others_in_few_attempts() {
+    let (mut client_counts, mut attempt_count) = ([0; 90], 0);
+    for seed in 0..600 {
+        let config = CoreConfig { first_endpoint_index: Some(0), ..Default::default() };
+        let mut harness = Harness::new(ClientCore::new(config, client_counts.len(), None, seed));
+        let mut failed_indexes = BTreeSet::new();
+        while harness.core.endpoint_index() < 30 {
+            assert!(failed_indexes.insert(harness.core.endpoint_index()), "seed {seed} repeats an endpoint");
+            harness.now = harness.core.next_timeout().unwrap();
+            harness.core.handle_timeout(harness.now);
+            harness.core.handle_disconnected(harness.now, "scripted");
+            attempt_count += 1;
+        }
+        client_counts[harness.core.endpoint_index()] += 1;
+    }
+    // The means are 1.5 attempts for each client, and 10 clients for each live endpoint.
+    assert!(attempt_count < 1_000, "{attempt_count}");
+    assert!(client_counts.iter().all(|count| *count < 30), "{client_counts:?}");
+}
+
+#[test]
 fn idle_client_pings_and_drops_a_node_that_is_silent_for_two_heartbeats() {
     let mut harness = Harness::connect();
     harness.advance_time(2 * HEARTBEAT_MS - 1);

@@ -35,6 +35,15 @@ test("attempts that time out visit every node", async () => {
   expect(urls).toEqual(new Set(["a", "b", "c"].map((name) => `ws://${name}:1/v1/ws`)));
 });
 
+test("attempts repeat no URL, and do not follow the list, in which a lost zone's URLs may be adjacent", async () => {
+  const urls = Array.from({ length: 90 }, (_, index) => `ws://gateway:${index + 1000}`);
+  const harness = new Harness({ urls });
+  await vi.advanceTimersByTimeAsync(400_000);
+  const ports = harness.sockets.slice(0, 30).map((socket) => Number(new URL(socket.url).port));
+  expect(new Set(ports).size).toBe(30);
+  expect(ports.filter((port, index) => port + 1 === ports[index + 1]).length).toBeLessThan(15);
+});
+
 test("an idle client pings, and drops a node that is silent for two heartbeats", async () => {
   const socket = await new Harness().acceptConnection();
   await vi.advanceTimersByTimeAsync(2 * HEARTBEAT_MS - 1);
