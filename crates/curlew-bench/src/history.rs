@@ -260,6 +260,13 @@ impl Listener {
         self.list_outages(interval_us).any(|outage| outage.cause != OutageCause::Server)
     }
 
+    /// Returns the part of `interval_us` before the client is first without a connection by its own fault.
+    pub fn clip_to_healthy(&self, interval_us: Range<u64>) -> Range<u64> {
+        let outages =
+            self.list_outages(interval_us.clone()).filter(|outage| outage.cause != OutageCause::Server);
+        interval_us.start..outages.map(|outage| outage.start_us).fold(interval_us.end, u64::min)
+    }
+
     /// Returns whether the client kept one connection throughout `interval_us`.
     pub fn stayed_connected(&self, interval_us: Range<u64>) -> bool {
         self.list_outages(interval_us).next().is_none()

@@ -35,7 +35,7 @@ pub struct WatchSummary {
     pub percentiles: Map<String, Value>,
 }
 
-/// Those of healthy clients.
+/// Those of healthy clients. An interval ends when its client vanishes, since no server can reach that client.
 struct WatchMetrics {
     changes: DeliveryMetrics,
     /// For each late change, from its scheduled time until it was shown.
@@ -87,12 +87,12 @@ impl WatchSummary {
                     let is_late =
                         measurer.count_delivery(&mut metrics.changes, listener, room, cause, shown_us);
                     let delay_us = cause.scheduled_us..shown_us.unwrap_or(u64::MAX);
-                    metrics.late_changes_us.extend(is_late.then_some(delay_us));
+                    metrics.late_changes_us.extend(is_late.then(|| listener.clip_to_healthy(delay_us)));
                 }
                 Finding::NotLive(Range { start, end })
                     if interval_us.contains(&start) && !listener.was_unhealthy(start..start) =>
                 {
-                    metrics.not_live_us.push(start..end);
+                    metrics.not_live_us.push(listener.clip_to_healthy(start..end));
                 }
                 _ => {}
             });

@@ -173,4 +173,6 @@ fn recovery_ends_when_the_last_healthy_clients_watch_is_live() {
     let outage = Outage { cause: OutageCause::Vanished, start_us: get_time_us(6), end_us: get_time_us(8) };
     scenario.get_listener(DRIVER).outages.push(outage);
     assert_eq!(summarize_watches(&scenario, &[get_time_us(6)]).watch_recovery_ms, [0.0]);
+    scenario.get_listener(DRIVER).outages[0].start_us = get_time_us(8);
+    assert_eq!(summarize_watches(&scenario, &[get_time_us(6)]).watch_recovery_ms, [2_000.0]);
 }
