@@ -87,3 +87,44 @@ A move that a late answer cancels lengthens nothing. Timeouts that follow the me
 
 Its peak was 922 to 945 MiB for the 1.35 million calls of `national` above. At `--scale 0.02`, it grew by 770 bytes a call from a run of 8 s to one of 58 s. The records' sizes account for about 150, and the rest was not traced.
 By extrapolation, ten minutes at `--scale 1` need over 100 GB.
+
+## Eight and nine times the peak
+
+4e73db8c on the idle EPYC machine, one run each of `capacity --rows 2000000 --duration-s 12`, without a violation, a failed call or a move. **Neither is carried.**
+
+| `--multiple` | Late share | Late seconds of the kill | Generator's read lag p99, ms | Cores of the nodes, gateways and generator |
+|--:|--:|--:|--:|--:|
+| 8 | 0.13% | 0.0005 | 61 | 7.9, 8.7, 8.4 |
+| 9 | 27% | 1.11 | 250 | 8.4, 8.9, 8.5 |
+
+Most of the reads' p99, 75 and 487 ms, matches the generator's own lag. The machine gives out at about 26 counted cores, and ten times the peak needs about 31.
+
+A gateway took 28 µs for each call on the Xeon machine, 52% of it in the kernel. So removing all of its own code would save 4 of those 31 cores. I tried these together, and dropped them:
+
+- Prefetching a connection's state and its identity before its socket is read.
+- A table in `skip_value` and `validate_nested` for scalars that need no check, and one masked word for the check of a short ASCII string.
+- Matching field names as bytes in `next_key_seed`.
+
+I expected 8% on both sides. `peak --rows 100000 --tasks 30000 --connections 11000 --calls-per-s 1400 --multiple 9 --gateways 1 --workers 1 --nodes 1 --duration-s 6` ran alternately at a load average of 110, too noisy to show that little:
+
+| Cores | Before | After |
+|---|--:|--:|
+| Gateway | 0.37, 0.30, 0.34 | 0.35, 0.33, 0.36 |
+| Generator | 0.44, 0.38, 0.43 | 0.43, 0.41, 0.44 |
+
+## The hot room with spare cores
+
+One full-size run of 4e73db8c on the idle machine had a hot p99 of 227 ms, a write p99 of 30 ms and 9,035 moves. A sixth of that load, on the shared Xeon machine, is
+`hot-room --rows 100000 --tasks 10000 --connections 33000 --calls-per-s 4200 --listeners 8400 --gateways 3 --nodes 3`, for 6 or 8 s:
+
+| Run | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| Hot p99, ms | 106 | 197 | 91 | 90 |
+| Write p99, ms | 11 | 145 | 7 | Not recorded |
+| Moves | 0 | 0 | 8,128 | 3,470 |
+
+**The moves were a false withdrawal.** The fourth run's log named an excess delay of 200 ms, which is what lossy clients count as, 6 s into the measured time. The stalled listeners' retransmissions are the likely loss.
+d0f5fd02 keeps slow readers from causing a [withdrawal](slow-gateways.md).
+
+The last two runs show that the pacing allows 100 ms while cores are free. The kernel has 64% of a gateway's samples and 51% of the generator's. The largest entries outside it are the gateway's `memmove`, at 2.3%, and the generator's
+comparison of each delivery, at 7.3%. At full size, 50,000 listeners need 555,000 writes a second, and each costs about 11 µs on either side: 12 cores, beside the 12 of `peak`. Fewer writes would pass 100 ms by the delay alone. No change to that path was tried.

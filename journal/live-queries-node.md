@@ -111,3 +111,36 @@ The two commits did not run alternately.
 
 The recovery got worse, and the cause is not profiled. Two changes between the commits could explain it: new watches now yield to reruns, and gateways
 choose their nodes differently, where each move of a stream restarts all its watches.
+
+## The recovery after a follower's death
+
+`curlew-bench live-queries --rows 1000000 --tasks 100000 --duration-s 16` ran three times at 4e73db8c, on the idle EPYC machine. No run had a violation, a client's move, or a late change outside the kill.
+
+| | |
+|---|--:|
+| Cores of the nodes, against 3.54 for one run of `peak` | 5.96, 5.99, 5.60 |
+| Cores of the gateways, against 4.39 | 8.18, 8.22, 8.09 |
+| Late seconds of the follower's death | 0.33, 0.30, 0.23 |
+| p99.9 of all changes, ms | 750, 732, 660 |
+| Time until all watches are current, s | 1.9, 1.9, **7.5** |
+
+The gateways' added cost was not profiled. By calculation, the 200,000 clients' pings after 2 s of silence explain most of it.
+
+**The measure of the recovery had a fault.** The run with 7.5 s had the fewest late changes. Each second 200 phones vanish for up to 10 s, and a change that became late just before its phone vanished counted until that phone returned.
+Two smaller runs showed it: the slowest change took 5.5 and 5.2 s, but every client that stayed was current after 1.5 and 1.4 s. An interval now ends when its client vanishes. That probably also explains the 5.2 and 8.2 s
+above, but the records of those runs were not kept, and the three runs in this table were not repeated.
+
+The subscription machine limits the restart. In a profile on the shared Xeon machine, it was busy throughout the 200 ms in which about 10,500 watches started, at 20 µs for each, and the workers took 35 µs for each. The profile is flat: `memcmp` has 7%, and `memmove` 6%.
+So the 65,000 watches of a dead follower need 0.4 s if three nodes share them evenly. Each shard chooses its next node by itself, so one node often gets half of them or more.
+
+None of these changes is in the code. All ran on the shared Xeon machine.
+
+| Change | Late seconds, before and after | Recovery, ms | Verdict |
+|---|---|---|---|
+| A gateway keeps at most 512 starts unanswered | 0.046, 0.010, 0.024, and 0.061, 0.044, 0.059 | 463, 276, 582, and 508, 513, 508 | Worse. |
+| The most recently updated connections restart first, and the machine starts 64 watches in a step instead of 512 | 0.75, and 0.46 | 1,529, and 1,429 | Promising, but one pair of runs whose builds also differed by other commits. Watches that stopped being live rose from 5,038 to 7,595. |
+
+The first used `--rows 500000 --tasks 30000 --connections 100000 --calls-per-s 12000 --duration-s 12`. The second used `--rows 400000 --nodes 3 --duration-s 5` with the same other flags.
+
+The second is the one to try again. Dashboards have a quarter of the watches and nearly all changes. In `Watches::handle_link_change`, each watch gets its connection's idle time as its start time, which is due at once and orders the queue.
+By reading, that order alone is lost on the node: a step starts 512 watches but takes at most 128 finished runs, so the backlog gathers in the fair queue, where a caller with 40 watches finishes last. The two halves were not measured apart.

@@ -35,4 +35,4 @@ machine, with temporary counters in the client. One run each, without a violatio
 | Successful reads a second, of 52,000 | 12,688 | 19,381 |
 | The generator's send lag p99, ms | 1,151 | 160 |
 
-With six gateways and six workers, the generator was the slower side, and neither version opened a connection.
+With six gateways and six workers, the generator was the slower side, and neither version opened a connection. The time from the end of the load until calls are normal was not measured.
