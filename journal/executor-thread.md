@@ -79,7 +79,7 @@ The executor does not limit a burst: it is 20 to 58% busy. The leader's applier 
 | The same, later, for 4 s | 2.87 | 1.72 |
 | Memory | 1.08, 0.59, 0.61 | 0.98, 0.65, 0.68 |
 
-The later disk pair had fewer wake-ups for each call in 211b4730. The two quieter pairs in memory differ by 65 µs, or 11%. So a regression is likely, but its size needs an idle machine, and its cause was not found.
+The later disk pair had fewer wake-ups for each call in 211b4730. The two quieter pairs in memory differ by 65 µs, or 11%. That suggested a regression, but [an idle machine shows none](last-tuning.md#regressions).
 
 ## Next steps
 
