@@ -70,6 +70,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [One table of calls](table-of-calls.md)
 - [The leader's path: batched steps and paced rounds](leader-path.md)
 - [What limits the executor's thread](executor-thread.md)
+- [Regressions, the release profile and the executor's last tuning](last-tuning.md)
 - [A core for the executor, and `national` on its nodes](executor-core.md)
 - [Keeping a burst of tasks from delaying other work](task-bursts.md)
 - [Cron follows Vixie's rule for the day and the weekday](cron-day-rule.md)
@@ -215,4 +216,6 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [Capacity on separate machines](fleet-capacity.md)
 - [The second design on one idle machine](second-design-results.md)
 - [The third design on one idle machine](third-design-results.md)
+- [The measurements of release 0.4.0](final-results.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)

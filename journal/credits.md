@@ -61,7 +61,7 @@ twice and four times the sustained rate. The first runs lasted 27 s, of which th
   raised the shares more, by keeping the sustained rate low. But a load between the two capacities would then be refused without need.
 - **The search was too lenient.** It passed a step with 5% of its writes late. It now checks the writes apart, and confirms its best rate for 12 s.
 
-[Performance](../docs/reference/performance.md#overload) has the runs after these changes. Their writes at four times were 15,100 to 21,400 a second, against 6,400
+[The earlier figures](earlier-figures.md#overload) have the runs after these changes. Their writes at four times were 15,100 to 21,400 a second, against 6,400
 to 8,300 before. The changes were not measured apart, and others' work on the call path came between. A run of 45 s had the shares 2.0 and 4.0 for reads and 1.9
 and 2.5 for writes, with no late `acceptJob`.
 

@@ -71,7 +71,7 @@ The Python client walks its window of at most 1,023 calls once for each turn of 
 
 ## Measurements on an idle machine
 
-[Performance](../docs/reference/performance.md#restarts-and-clients-on-the-nodes) has one run of each at `47c0c11`. The rolling restart had no late delivery, and made
+[The earlier figures](earlier-figures.md#restarts-and-clients-on-the-nodes) have one run of each at `47c0c11`. The rolling restart had no late delivery, and made
 396,821 moves for 200,000 clients. They were not alternated with `4f74857`, and no change's own gain was measured there.
 
 ## Measurements on a busy machine
