@@ -191,7 +191,7 @@ fn two_recoveries_seal_each_other_until_a_third_names_the_epoch_that_continues()
         cluster.stop_nodes(others)?;
         cluster.start_nodes(&SURVIVORS)?;
         cluster.recover_nodes(&SURVIVORS, &["--lost", "n3,n4,n5"])?;
-        commit_on_side(cluster, &SURVIVORS, common_count).await;
+        let abandoned_epoch = commit_on_side(cluster, &SURVIVORS, common_count).await.epoch;
         let mut listener = Listener::join(&cluster.client).await;
 
         cluster.start_nodes(others)?;
@@ -202,7 +202,11 @@ fn two_recoveries_seal_each_other_until_a_third_names_the_epoch_that_continues()
         cluster.recover_nodes(&running, &["--lost", "n5", "--from", "n3"])?;
         listener.expect_epoch_gap().await;
         commit_on_side(cluster, &SURVIVORS, common_count + 2).await;
-        assert_eq!(cluster.read_stored_count(&cluster.find_kept_files(SURVIVORS[0])?)?, common_count + 1);
+        // A survivor may also have kept its files of the first epoch.
+        for index in SURVIVORS {
+            let path = cluster.find_kept_files(index, abandoned_epoch)?;
+            assert_eq!(cluster.read_stored_count(&path)?, common_count + 1);
+        }
 
         // A lost member with an empty disk needs no command.
         cluster.wipe_node(LOST[2])?;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use curlew_types::Epoch;
 use serde_json::Value;
 
 use super::{Cluster, TIMEOUT, list_files};
@@ -37,10 +38,10 @@ impl Cluster<'_> {
         Ok((report, path))
     }
 
-    /// Returns the path for `--data-dir` of the files that node `index` has kept.
-    pub fn find_kept_files(&self, index: usize) -> Result<PathBuf> {
-        let paths = list_files(&self.data_directory(index), "node-superseded-")?;
-        Ok(paths.first().context("the node has kept no files")?.with_extension(""))
+    /// Returns the path of the files of `epoch` that node `index` has kept.
+    pub fn find_kept_files(&self, index: usize, epoch: Epoch) -> Result<PathBuf> {
+        let paths = list_files(&self.data_directory(index), &format!("node-superseded-{epoch}-"))?;
+        Ok(paths.first().context("the node has kept no files of the epoch")?.with_extension(""))
     }
 
     /// Returns the counter that `curlew export --data-dir` reads at `path`.
