@@ -214,6 +214,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [Backup, a deploy and catching up at full size, on a busy machine](operations-at-size.md)
 - [The full workload on separate machines](fleet.md)
 - [Capacity on separate machines](fleet-capacity.md)
+- [`national` on separate machines](national-fleet.md)
 - [The second design on one idle machine](second-design-results.md)
 - [The third design on one idle machine](third-design-results.md)
 - [The measurements of release 0.4.0](final-results.md)

@@ -18,3 +18,9 @@ The copies for the gap notice and the old disk restore plain copies of files, so
 
 The copies were later written again from this table, and gave the same results at 014258e. On a382b02, the copy for the forked nodes failed in 5 of 7 runs.
 Its check sees a loss only if a forked node wins one of eight elections.
+
+## Release 0.4.0
+
+Of the 150 scripts for the bugs of 46df65c and earlier, 140 pass unchanged at cfa5971c. Nine more pass as copies: [eight with the steps of the sealed recovery](review-of-the-sealed-recovery-tests.md#reproductions), and one with the new path of the schema guide.
+
+The last one gives 20,000 blocked tasks about a minute. It failed in two of three suite runs on the saturated machine, with no election or stall warning in the log that was read. Side by side at a raised priority, it passed after 64 s on 46df65c and 66 s on cfa5971c.

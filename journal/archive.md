@@ -85,3 +85,5 @@ With the scrub, one run each on a shared 32-core machine, without LTO, to a dire
 | The `national` command above | 118,520 | 0.58 s | 100% |
 
 The second run saturated its generator, and two million of its calls failed. It has no control run without the archive, so it shows only that the archive followed that rate.
+
+Two more attempts at 145,000 writes a second, at a load average over 200, gave no lag. In the one whose log was read, the cluster committed only about 80,000 a second, and the first base stayed at 64% until the 17 s ended. The cause of that pause was not examined.
