@@ -15,7 +15,13 @@ Each was written before its machines were borrowed.
 
 ## Runs
 
-The nodes had 8 cores and 32 GiB. No run had a violation or a gap notice. Each ran once, on the development build of its time; the commits were not recorded.
+The nodes had 8 cores and 32 GiB. No run had a violation or a gap notice. Each ran once, with thin LTO: the first three at `4e73db8c`, the fourth at `b2af3ed8`, and the last three at `b5e2bcc2`.
+Gateways and workers had a machine of 3 cores each: 18 and 18 at scale 0.3, and then 63, 69, 90 and 69 gateways with 60 workers. `--link-load` ran 60 workers on 15 machines of 4 cores.
+Every run in the table reported `generator_saturated`, so its latencies include the workers' own delays.
+
+From the fourth run on, machines were selected by *steal*, the CPU time that a host withholds: the best 5 of 8 or 9 for the nodes, in a test of 12 s without Curlew.
+The later runs also left out 10 of 70 workers' machines and, except for the lost zone, 21 of 90 gateways'. The last run chose those by their steal in the two runs before it.
+The test predicted little. One node had 0.02 cores of steal in it, and 2.8 in the last run.
 
 | Question | Load | Fault | Writes a second | Late share | Late seconds | Failed writes, reads | Write p50 |
 |---|---|---|--:|--:|--:|--:|--:|
@@ -27,7 +33,21 @@ The nodes had 8 cores and 32 GiB. No run had a violation or a gap notice. Each r
 | 5 | The same under TLS, 70 s | The leader's zone lost | 136,539 | 32% | 7.4 | 474,520, 158,526 | 47 ms |
 | 6 | A million sockets, 80 million rows, 600 s | Leader killed in a checkpoint | 144,090 | 2.7% | 2.6 | 102,556, 67 | 26 ms |
 
-The runs of question 3 led to [the executor's own core](executor-core.md). Their figures are not in this table.
+## Thread placement
+
+These trials led to [the executor's own core](executor-core.md). They changed the leader's threads from outside, under `--link-load` at 144,000 writes a second.
+Two runs with 2 million rows alternated affinities, priorities and idle-priority spinners every 7 and 2 s, and were stopped before their checks. Latency followed the steal and not the setting,
+and I wrongly concluded that affinity gains nothing. The fourth run of the table then alternated four settings 25 times, from about second 270 to 420, so its late share includes them.
+
+| Mean time of a mutation in the leader, ms, for each sample of 1.1 s | At most 0.1 cores of steal | 0.9 to 1.7 cores |
+|---|--:|---|
+| Default | 7 to 14 | 26, 39, 47, 48 |
+| The executor alone on one core | 6 to 9 | 17, 16, 16, 28, 47, 21 |
+| Workers at nice 10 | 7 to 10 | 30 |
+| Workers under `SCHED_BATCH` | 7 to 10 | 33, 35, 50 |
+
+Without its own core, a saturated executor waited for one for 22 to 36% of the time. It still ran a quarter of the calls itself, at about 8 µs each, and committing a worker's result cost it an estimated 4.5 µs.
+In the fourth run the leader lost 1.2 to 1.7 cores to steal for a minute and committed 109,000 to 122,000 writes a second, and the leadership did not move.
 
 ## The bottleneck
 
@@ -35,13 +55,25 @@ In the last run, the executor's thread used 0.81 of a core on the first leader a
 Most failed writes in the runs that only lost a leader were refused because their procedure got more calls than the cluster could run. So one thread limits the rate, and a burst or a pause of its host fills the queue.
 One follower's host withheld 2.6 to 2.9 of its 8 cores throughout.
 
+The executor does not explain all of the late share. In the last run its mean queue time was 1.4 to 1.7 ms, and 0.9% of the reads, which never reach it, were late too.
+The workers' read lag was 129 ms at p99.9 and 1.8 s at most, and clients moved 403,768 times. In the short run before it, 18 of 60 workers' machines and 12 of 69 gateways' had over 0.15 cores of steal.
+The shares of those causes were not separated. 18,725 calls with `retry: false` failed because their connection was lost, although no gateway was stopped; that was not examined.
+
 Seconds with 1 to 2% late deliveries recurred without any fault. The second half of question 6, the largest scale that is carried, was not run.
 
 ## The coordinator's memory
 
 About 750 bytes for each call allowed two minutes in 32 GiB. With packed deliveries and one announcement for each record, ten minutes took 27.9 GB, and checking took 236 s.
+A delivery takes about 9 bytes in place of 16 and a share of a 56-byte event, and the order is a sorted list of references in place of a copy and a map of all writes.
+Checking in partitions and spooling to disk were considered, and not built. Ten minutes are near the limit of 32 GiB.
+
+## A wiped node
+
+With 80 million rows under 144,000 writes a second, fetching a checkpoint of about 7.6 GB from one node took 58 s. Fetching and replaying the log behind it took 41 s more.
+In the last run, the machine of the restarted leader had 3.4 of its 24 GB of disk left at the lowest point. The others kept over 9 GB.
 
 ## A lost zone
 
 After a failed connection, a client tried the next URL of its list. The lost zone's 30 URLs were adjacent, so 77,000 clients were still waiting for one after another 50 s later.
+They also all reached the first live URL after that zone. My first guess, that withdrawn gateways left too few sockets, was wrong: the other gateways held 16,700 connections each, and one reached 18,800.
 Clients now draw the next URL at random from those that they have not tried. A unit test shows the spread, but the run was not repeated.
