@@ -87,3 +87,7 @@ With the scrub, one run each on a shared 32-core machine, without LTO, to a dire
 The second run saturated its generator, and two million of its calls failed. It has no control run without the archive, so it shows only that the archive followed that rate.
 
 Two more attempts at 145,000 writes a second, at a load average over 200, gave no lag. In the one whose log was read, the cluster committed only about 80,000 a second, and the first base stayed at 64% until the 17 s ended. The cause of that pause was not examined.
+
+On the same machine when it was idle, at cfa5971c without LTO, the archive followed `national`'s writes through the leader's death:
+`national --link-load --scale 0.5 --multiple 2 --rows 2000000 --tasks 600000 --nodes 3 --duration-s 20` committed 144,268 records a second. In that one run the first base was complete within 10 s,
+the lag was 0.32 s at the median and 0.56 s at most, and the backup used 0.18 cores and 299 MiB. The late share was 0.07%. Three runs with five nodes on another machine gave no result, because their timeout of 80 s was too short.

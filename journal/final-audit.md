@@ -120,3 +120,5 @@ The last run of the main audit that met every deadline is seed 8102, on 4e73db8c
 
 The leak also means that the isolations of earlier audits were weaker than they seemed for a gateway that was streaming from another node.
 It shows a cost in the product too: when nodes have different addresses in `--peers`, a gateway closes and redials its standby links whenever it takes another node's list.
+
+A second model read 35d63414, the change to the audit's partitions. It redirects connections to a process's own proxy ports, and changes no check.

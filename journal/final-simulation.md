@@ -101,7 +101,7 @@ Even seeds run compiled handlers, and odd seeds only QuickJS. Every change to th
 | 5503c20f | 0 to 20,999 | 7463, 12952 and 15665 |
 | 89ef910d | 0 to 9,999 | 1844 |
 | 769c0db3 | 0 to 5,999 | None |
-| cfa5971c, the final servers | 0 to 39,999 | 21921 |
+| cfa5971c, the final servers | 0 to 44,999 | 21921 |
 
 **The target of 100,000 seeds on the final code is missed.** A release build with LTO runs 5,000 seeds in 2 minutes on 20 free cores, so the sweep needs 40 minutes, or about 780 core-minutes.
 Beside the full test suite it ran at less than half of that rate, and it restarted after each of the last two changes to the servers.
