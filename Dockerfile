@@ -1,4 +1,4 @@
-# The image of the `curlew` command: docker build --tag curlew:0.4.0 .
+# The image of the `curlew` command: docker build --tag curlew:0.5.0 .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

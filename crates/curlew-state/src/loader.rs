@@ -173,7 +173,10 @@ mod tests {
                 .begin(0)
                 .commit_call(call, Ok(Payload::from_value(&"x".repeat(number as usize % 5 * 500)).unwrap()));
         }
-        state.apply_batch(&overlay.take_batch(BatchId { term: Term(1), number: 1 }).unwrap().bytes).unwrap();
+        let mut batch = overlay.take_batch(BatchId { term: Term(1), number: 1 }).unwrap().bytes;
+        // Only cluster version 1 has the old formats.
+        batch[0] = 6;
+        state.apply_batch(&batch).unwrap();
         state.publish()
     }
 

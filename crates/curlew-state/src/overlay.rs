@@ -364,11 +364,15 @@ impl Overlay {
         }
         self.store.finish_record();
 
-        if !self.unsent_batches.back().is_some_and(|batch| batch.is_open) {
-            let builder = BatchBuilder::new(
-                self.base().get_cluster_version(),
-                INITIAL_BATCH_CAPACITY_BYTES + self.last_batch_bytes / 4 * 5,
-            );
+        let version = self.get_cluster_version();
+        if !self
+            .unsent_batches
+            .back()
+            .is_some_and(|batch| batch.is_open && batch.builder.has_format_of(version))
+        {
+            self.close_batch();
+            let builder =
+                BatchBuilder::new(version, INITIAL_BATCH_CAPACITY_BYTES + self.last_batch_bytes / 4 * 5);
             self.unsent_batches.push_back(UnsentBatch {
                 builder,
                 last_seq: seq,

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_btree::{MemoryConfig, MemoryUsage};
-use curlew_types::{Access, Epoch, Lineage, Position, Seq};
+use curlew_types::{Access, ClusterVersion, Epoch, Lineage, Position, Seq};
 
 use crate::apply::{BatchSpan, WriteTargets, WriteTracking, apply_writes};
-use crate::batch::{BatchView, RecordView, decode_view};
+use crate::batch::{ApplyRules, BatchView, RecordView, decode_view};
 use crate::deploy::Deployment;
 use crate::history::History;
 use crate::metadata::Metadata;
@@ -223,6 +223,9 @@ impl State {
 
     /// Advances the sequence number and the time past `batch`, and applies its `other_effects`.
     fn start_batch(&mut self, batch_id: BatchId, batch: &BatchView<'_>) {
+        if self.metadata.seq == Seq(0) && batch.rules == ApplyRules::Current {
+            self.metadata.raise_cluster_version(&mut self.trees, ClusterVersion::SECOND);
+        }
         self.metadata.set_last_batch(&mut self.trees, batch_id);
         for &RecordView { seq, time_ms, .. } in &batch.records {
             assert_eq!(seq, self.metadata.seq.next(), "a record's seq must follow the last applied seq");

@@ -15,10 +15,12 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// The version of the releases whose handshake has no version range.
     pub const UNVERSIONED: Self = Self(0);
-    /// The version of a cluster that has finalized no upgrade.
+    /// The version of release 0.4.0, and of a state that stores none.
     pub const FIRST: Self = Self(1);
-    /// The version of this release.
-    pub const LATEST: Self = Self(1);
+    /// The version of release 0.5.0.
+    pub const SECOND: Self = Self(2);
+    /// The version of this release, and of each cluster that it creates.
+    pub const LATEST: Self = Self::SECOND;
 
     /// Returns the version after this one.
     pub const fn get_next(self) -> Self {

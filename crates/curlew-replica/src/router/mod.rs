@@ -433,7 +433,7 @@ impl Router {
             let member = self.members.find_upgrading_member(
                 members,
                 &self.release,
-                self.version.get_cluster_version(),
+                self.version.get_version_of_next_record(),
             );
             outbox.push(Output::Executor(ExecutorInput::SetUpgradingMember(member)));
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));

@@ -12,7 +12,7 @@ use curlew_types::{
 use serde::Deserialize;
 use serde_bytes::Bytes;
 
-use super::{BatchError, BatchId, FORMAT_VERSION, HEADER_BYTES, TEST_FORMAT_VERSION, is_test_format};
+use super::{BatchError, BatchId, HEADER_BYTES, choose_format_version, is_test_format};
 use crate::encoding::append_encoded;
 use crate::record::{Effect, OriginOf, Text};
 use crate::tasks::{TaskKeyOf, TaskOf};
@@ -210,8 +210,12 @@ impl BatchBuilder {
     pub(crate) fn new(version: ClusterVersion, capacity_bytes: usize) -> Self {
         let mut bytes = Vec::with_capacity(capacity_bytes.max(HEADER_BYTES));
         bytes.resize(HEADER_BYTES, 0);
-        bytes[0] = if version.is_test_version() { TEST_FORMAT_VERSION } else { FORMAT_VERSION };
+        bytes[0] = choose_format_version(version);
         Self { bytes }
+    }
+
+    pub(crate) fn has_format_of(&self, version: ClusterVersion) -> bool {
+        self.bytes[0] == choose_format_version(version)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

@@ -16,14 +16,24 @@ pub(crate) use self::view::{BatchView, EventView, OriginView, RecordView, decode
 use crate::encoding::decode_value;
 use crate::record::{Effect, Record};
 
-/// Version 5 has the same encoding, without [`Recurrence::Cron`](crate::Recurrence::Cron). Version 4 also lacks
-/// address groups.
-const FORMAT_VERSION: u8 = 6;
+/// The format of [`ClusterVersion::SECOND`].
+const FORMAT_VERSION: u8 = 7;
+/// The format of [`ClusterVersion::FIRST`]. Version 5 has the same encoding, without
+/// [`Recurrence::Cron`](crate::Recurrence::Cron). Version 4 also lacks address groups.
+const FIRST_CLUSTER_FORMAT_VERSION: u8 = 6;
 /// Version 2 has the same encoding, without the effects from [`Effect::SetSizeLimit`] on.
 const MIN_FORMAT_VERSION: u8 = 2;
 const HEADER_BYTES: usize = 1 + 4 * 8;
 /// The format of the test version, in which a record's time precedes its number.
 const TEST_FORMAT_VERSION: u8 = 0x70;
+
+fn choose_format_version(version: ClusterVersion) -> u8 {
+    match version {
+        _ if version.is_test_version() => TEST_FORMAT_VERSION,
+        ClusterVersion::FIRST => FIRST_CLUSTER_FORMAT_VERSION,
+        _ => FORMAT_VERSION,
+    }
+}
 
 #[inline]
 fn is_test_format(format_version: u8) -> bool {
@@ -41,13 +51,16 @@ pub struct BatchId {
 
 /// The rules by which a batch is applied. Its format version selects them, so that a stored log replays to the state
 /// that it first produced.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ApplyRules {
     /// Like `Version5`. Also, a backfill reads no extra rows for written ones,
     /// and failed tasks are evicted by the number of failures.
     Version3,
     /// An idempotency key's expired outcome leaves no fingerprint.
     Version5,
+    /// The rules of [`ClusterVersion::FIRST`].
+    Version6,
+    /// The rules of [`ClusterVersion::SECOND`].
     #[default]
     Current,
 }
@@ -58,6 +71,7 @@ impl ApplyRules {
         match batch[0] {
             ..=3 => Self::Version3,
             4 | 5 => Self::Version5,
+            FIRST_CLUSTER_FORMAT_VERSION => Self::Version6,
             _ => Self::Current,
         }
     }

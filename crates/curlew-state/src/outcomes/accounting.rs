@@ -197,7 +197,7 @@ impl OutcomeAccounting<'_> {
                 self.trees.put(OUTCOME_EXPIRY_TREE, &build_numbered_key(expires_ms, root_key), &[]);
             } else if !self.remove_root(root_key, &mut budget) {
                 return;
-            } else if root_key[0] == KEY_KIND && rules == ApplyRules::Current {
+            } else if root_key[0] == KEY_KIND && rules >= ApplyRules::Version6 {
                 used_keys::insert_fingerprint(self.trees, config, root_key, expires_ms);
             }
             self.trees.delete(OUTCOME_EXPIRY_TREE, &index_key);

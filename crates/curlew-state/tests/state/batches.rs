@@ -1,7 +1,7 @@
 //! The chain of batches, and decoding what is stored.
 
 use curlew_state::{Batch, BatchError, BatchId, LoadError, Overlay, StateLoader};
-use curlew_types::{CallError, Payload, Seq, Term};
+use curlew_types::{CallError, ClusterVersion, Payload, Seq, Term};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -114,15 +114,33 @@ fn unknown_format_versions_are_refused() {
 
 /// The first release reads only version 2, and would take the later effects for damage.
 #[test]
-fn batches_have_version_6_and_earlier_ones_are_still_read() {
+fn batches_have_version_7_and_earlier_ones_are_still_read() {
     let mut overlay = curlew_state::Overlay::new(curlew_state::State::new().publish());
     overlay.commit_time(START_MS);
     let bytes = overlay.take_batch(curlew_state::BatchId { number: 1, ..Default::default() }).unwrap().bytes;
-    assert_eq!(bytes[0], 6);
-    for version in [2, 3, 4, 5] {
+    assert_eq!(bytes[0], 7);
+    for version in [2, 3, 4, 5, 6] {
         let old_bytes = [&[version], &bytes[1..]].concat();
         assert_eq!(Batch::decode(&old_bytes).unwrap(), Batch::decode(&bytes).unwrap());
     }
+}
+
+#[test]
+fn a_new_cluster_has_the_latest_version_and_an_old_one_keeps_its_format_until_it_is_finalized() {
+    let version = Fixture::new().drain();
+    assert_eq!(version.get_cluster_version(), ClusterVersion::LATEST);
+    assert_eq!(load_copy(&version).publish().get_cluster_version(), ClusterVersion::LATEST);
+
+    let mut fixture = Fixture::at_first_cluster_version(Default::default());
+    assert_eq!(fixture.drain().get_cluster_version(), ClusterVersion::FIRST);
+    fixture.overlay.commit_cluster_version(fixture.time_ms, ClusterVersion::SECOND);
+    fixture.take_batches();
+    // The batch of this record is still open when the version rises.
+    fixture.execute(|_| ());
+    fixture.apply_next_batch();
+    fixture.execute(|_| ());
+    assert_eq!(fixture.drain().get_cluster_version(), ClusterVersion::SECOND);
+    assert_eq!(Vec::from_iter(fixture.batches.iter().map(|batch| batch[0])), [6, 6, 6, 6, 7]);
 }
 
 fn load_metadata(value: &[u8]) -> Result<(), LoadError> {

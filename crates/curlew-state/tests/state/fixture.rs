@@ -127,18 +127,24 @@ impl Fixture {
     }
 
     pub fn with_config(config: StateConfig) -> Self {
-        let mut state = create_state(config);
-        let overlay = Overlay::new(state.publish());
-        let mut fixture = Self {
-            state,
-            overlay,
-            time_ms: START_MS,
-            batches: Vec::new(),
-            applied_batch_count: 0,
-            call_count: 0,
-        };
+        let mut fixture = Self::from_state(create_state(config));
         fixture.deploy(create_manifest(), &[]).unwrap();
         fixture
+    }
+
+    /// Like [`Self::with_config`], for a cluster that release 0.4.0 created.
+    pub fn at_first_cluster_version(config: StateConfig) -> Self {
+        let mut fixture = Self::from_state(create_state(config));
+        fixture.overlay.commit_time(START_MS);
+        fixture.take_batches();
+        fixture.batches[0][0] = 6;
+        fixture.deploy(create_manifest(), &[]).unwrap();
+        fixture
+    }
+
+    fn from_state(mut state: State) -> Self {
+        let overlay = Overlay::new(state.publish());
+        Self { state, overlay, time_ms: START_MS, batches: Vec::new(), applied_batch_count: 0, call_count: 0 }
     }
 
     pub fn create_next_call(&mut self) -> CallOrigin {

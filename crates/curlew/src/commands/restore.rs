@@ -76,6 +76,13 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     spinner.set_message("copying it to the other nodes");
     wait_for_members(&session.connection).await?;
     drop(spinner);
+    // A backup keeps its cluster version, and deploys wait while that is older than the nodes' release.
+    let client = session.connection.create_http_client()?;
+    if let Err(error) = client.send_admin::<IgnoredAny>(&AdminRequest::FinalizeUpgrade {}).await {
+        print_notice(format_args!(
+            "Run `curlew upgrade finalize` if an earlier release took the backup: {error}"
+        ));
+    }
     if options.pause_tasks {
         print_notice(
             "All tasks are paused. `curlew pause --list` names them, and `curlew resume NAME` starts one.",

@@ -33,6 +33,8 @@ impl Supervisor {
         let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
         let stop_signals = kinds.into_iter().map(signal).collect::<Result<_, _>>()?;
         let cluster = LocalCluster::start(config)?;
+        // Deploys would wait for this on the directories of an earlier release.
+        cluster.run_admin_command(["upgrade", "finalize"])?;
         cluster.nodes().iter().for_each(announce_node);
         print_notice(format_args!("data, logs and secret: {}", cluster.directory().display()));
         let registration = Registration {

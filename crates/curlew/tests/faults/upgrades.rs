@@ -8,7 +8,7 @@ use crate::support::*;
 
 const OLD_BINARY: &str = env!("CARGO_BIN_EXE_curlew");
 const REFUSAL: &str =
-    "an upgrade to cluster version 2 was finalized, and this binary supports only cluster version 1";
+    "an upgrade to cluster version 3 was finalized, and this binary supports only cluster version 1 to 2";
 
 fn find_next_binary() -> PathBuf {
     let path = Path::new(OLD_BINARY).with_file_name("examples/curlew_next");
@@ -49,13 +49,13 @@ fn assert_command_fails(cluster: &Cluster<'_>, arguments: &[&str], expected_text
 fn an_upgrade_its_reversal_and_its_finalization_fail_no_call_and_leave_no_gap() {
     let (old, next) = (Path::new(OLD_BINARY), &*find_next_binary());
     let summary = Setup { gateway_count: 2, ..Setup::default() }.run_under_load(async |cluster, _| {
-        assert_eq!(cluster.run_admin_command(["upgrade", "finalize"])?, "cluster version 1");
+        assert_eq!(cluster.run_admin_command(["upgrade", "finalize"])?, "cluster version 2");
         replace_nodes(cluster, &ALL_NODES[..4], next).await?;
         assert_command_fails(cluster, &["upgrade", "finalize"], "n5 runs release");
         cluster.run_admin_command(["verify"])?;
         replace_nodes(cluster, &[4], next).await?;
         // Only the gateways prevent it now.
-        assert_command_fails(cluster, &["upgrade", "finalize"], "which lacks cluster version 2");
+        assert_command_fails(cluster, &["upgrade", "finalize"], "which lacks cluster version 3");
         replace_gateways(cluster, next)?;
         // The old binary must then read checkpoints and a log that the next one wrote.
         cluster.write_past_retention(&ALL_NODES).await;
@@ -63,7 +63,7 @@ fn an_upgrade_its_reversal_and_its_finalization_fail_no_call_and_leave_no_gap() 
             replace_nodes(cluster, &ALL_NODES, binary).await?;
             replace_gateways(cluster, binary)?;
         }
-        assert_eq!(cluster.run_admin_command(["upgrade", "finalize"])?, "cluster version 2");
+        assert_eq!(cluster.run_admin_command(["upgrade", "finalize"])?, "cluster version 3");
         cluster.write_past_retention(&ALL_NODES).await;
         replace_nodes(cluster, &[0], next).await?;
         for server in cluster.nodes().iter().chain(cluster.gateways()) {
@@ -100,9 +100,9 @@ fn an_old_binary_is_refused_after_the_upgrade_is_finalized() {
         assert_command_fails(cluster, &["upgrade", "finalize"], "n5 does not answer");
         replace_nodes(cluster, &[4], next).await?;
         for _ in 0..2 {
-            assert_eq!(cluster.run_admin_command(["upgrade", "finalize"])?, "cluster version 2");
+            assert_eq!(cluster.run_admin_command(["upgrade", "finalize"])?, "cluster version 3");
         }
-        assert_eq!(cluster.run_admin_command(["upgrade", "status"])?.matches("1 to 2").count(), CLUSTER_SIZE);
+        assert_eq!(cluster.run_admin_command(["upgrade", "status"])?.matches("1 to 3").count(), CLUSTER_SIZE);
 
         // It finds the version in its log, then in its checkpoint, and then in a peer's checkpoint.
         assert_old_node_exits(cluster).await?;
