@@ -42,8 +42,8 @@ pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalo
     names.iter().for_each(|(_, new_name)| write_pause(trees, new_name, true));
 }
 
-/// Lists the paused tasks whose code a deploy of `new` may move, each with a task of `new` that has one of its earlier
-/// names. That is so if the deploy drops the task, or drops another one and restores all task names of that time.
+/// Lists the paused tasks whose code a deploy of `new` may move, each with a task of `new` that is renamed from it or
+/// has one of its earlier names. That is so if the deploy drops the task, or drops another one and restores all task names of that time.
 /// `retained` lists the deployed catalogs.
 fn list_displaced_paused_tasks<'a>(
     store: &impl ReadStore,
@@ -55,6 +55,13 @@ fn list_displaced_paused_tasks<'a>(
     let mut displaced = Vec::new();
     if paused.is_empty() || !current.tasks().any(is_dropped) {
         return displaced;
+    }
+    // An action that becomes a task gets a new id.
+    for &task in paused.iter().filter(|task| is_dropped(task)) {
+        let is_successor = |added: &&TaskSchema| {
+            added.renamed_from.as_ref() == Some(&task.name) && current.get_task_by_id(added.id).is_none()
+        };
+        displaced.extend(new.tasks().find(is_successor).map(|successor| (task, successor)));
     }
     for catalog in retained {
         let has_same_names = catalog.tasks().count() == new.tasks().count()

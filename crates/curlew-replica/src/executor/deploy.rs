@@ -52,6 +52,7 @@ pub(super) fn commit_deploy(
     let prepared = bundle.and_then(|(arguments, manifest)| {
         let prepare = if arguments.rollback { Overlay::prepare_rollback } else { Overlay::prepare_deploy };
         let deploy = prepare(overlay, manifest, &arguments.allow_drop)?;
+        overlay.check_due_occurrences(time_ms, &deploy.plan)?;
         let report = DeployReport {
             changes: deploy.plan.descriptions.clone(),
             breaking_changes: deploy.plan.breaking_changes.clone(),

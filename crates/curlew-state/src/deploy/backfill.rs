@@ -16,7 +16,7 @@ use curlew_types::{
 use serde::{Deserialize, Serialize};
 
 use super::staged::{DeployStep, StagedDeploy};
-use super::task_backfill::TaskCopier;
+use super::task_backfill::{TaskCopier, remove_staged_tasks};
 use super::{STAGED_PROGRESS_KEY, list_indexes_missing_from};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value};
@@ -29,6 +29,8 @@ use crate::{Effect, Record, Version};
 const BYTES_PER_COUNTED_ROW: usize = 1024;
 /// The most that a change event has beyond its table's name, its key and its row.
 const CHANGE_EVENT_OVERHEAD_BYTES: usize = 17;
+/// Bounds the index keys that [`StagedDeploy::complete_backfill`] buffers.
+const COMPLETION_STEP_ROW_COUNT: usize = 4096;
 
 /// One pass over the rows of a table that exists before and after the deploy, or over the tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -279,6 +281,29 @@ impl StagedDeploy {
         }
         if is_changed {
             trees.put(BUNDLE_TREE, STAGED_PROGRESS_KEY, &encode_value(&progress));
+        }
+    }
+
+    /// Completes the jobs before the record that switches to the new application. `current` is the deployed catalog.
+    ///
+    /// On the cluster that wrote that record they are complete already. A replay on a backup reads its rows at another pace,
+    /// because a backup has cleared their dropped fields. It may be behind, or have met a violation that was removed in time.
+    ///
+    /// # Panics
+    /// If a job fails, in which case `trees` do not hold the rows and tasks that the cluster had.
+    pub(super) fn complete_backfill(&self, trees: &mut Trees, current: &Catalog) {
+        let get_progress = |trees: &Trees| read_progress(trees).expect("a staged deploy has its progress");
+        if matches!(get_progress(trees).state, BackfillState::Complete) {
+            return;
+        }
+        // Writes have maintained the hidden indexes after a failure, but not the staged tasks.
+        remove_staged_tasks(trees);
+        self.start_backfill(trees);
+        let mut progress = get_progress(trees);
+        while matches!(progress.state, BackfillState::Running { .. }) {
+            if let Err(reason) = self.read_rows(trees, current, &mut progress, COMPLETION_STEP_ROW_COUNT) {
+                panic!("the log holds a successful deploy that does not fit the state: {reason}");
+            }
         }
     }
 

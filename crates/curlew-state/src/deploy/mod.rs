@@ -1,7 +1,10 @@
 //! Deploys: checking one against the stored data on the leader, and applying it on every node.
 
 mod backfill;
+mod catalog_history;
+mod cron;
 mod rollback;
+mod serials;
 mod staged;
 mod task_backfill;
 mod tasks;
@@ -17,10 +20,12 @@ use curlew_types::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 pub(crate) use self::backfill::read_progress;
+use self::catalog_history::list_retained_catalogs;
+use self::serials::list_serial_effects;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};
 use self::task_backfill::{install_staged_tasks, remove_staged_tasks};
-use self::tasks::{list_changed_ids, list_cron_effects, migrate_tasks};
+use self::tasks::{list_changed_ids, migrate_tasks};
 use crate::batch::ApplyRules;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::{check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks};
@@ -119,7 +124,7 @@ impl Overlay {
 
     /// Adds the record of an admitted deploy call, whose return value is `result`. If the deploy must
     /// read stored rows, this only stages it, and [`Overlay::advance_deploy`] adds the call's record.
-    /// If the record would be too large, it adds the call's rejection instead.
+    /// If [`Overlay::check_due_occurrences`] fails, or the record would be too large, it adds the call's rejection instead.
     ///
     /// # Panics
     /// If a record was added after [`Overlay::prepare_deploy`] checked `deploy`.
@@ -137,6 +142,9 @@ impl Overlay {
             self.last_seq(),
             "a deploy must follow the state that it was checked on"
         );
+        if let Err(error) = self.check_due_occurrences(time_ms, &deploy.plan) {
+            return self.append_record(time_ms, &Origin::Call(call), &Err(error));
+        }
         let (origin, result) = if deploy.backfill_row_count > 0 {
             let (plan, jobs, total_row_count) =
                 (deploy.plan.clone(), deploy.jobs.clone(), deploy.backfill_row_count);
@@ -170,7 +178,8 @@ impl Overlay {
         {
             self.effects.push(&effect);
         }
-        for effect in list_cron_effects(&self.store, catalog, time_ms.max(self.time_ms())) {
+        let serial_effects = list_serial_effects(store, (current, catalog));
+        for effect in serial_effects.into_iter().chain(self.list_cron_effects(time_ms, catalog)) {
             self.effects.push(&effect);
         }
     }
@@ -227,16 +236,6 @@ pub(crate) fn find_catalog_retention_start(store: &impl ReadStore) -> Option<Seq
     cursor.get_entry().map(|(key, _)| Seq(split_numbered_key(key).0))
 }
 
-/// Decodes the retained catalogs one at a time, newest first.
-fn list_retained_catalogs(store: &impl ReadStore) -> impl Iterator<Item = Catalog> {
-    let mut cursor = store.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
-    std::iter::from_fn(move || {
-        let catalog = decode_value(cursor.get_entry()?.1);
-        cursor.advance();
-        Some(catalog)
-    })
-}
-
 impl Deployment {
     pub(crate) fn load(trees: &Trees) -> Result<Self, LoadError> {
         let cursor = trees.range(CATALOGS_TREE, KeyRange::ALL, Direction::Descending);
@@ -258,6 +257,11 @@ impl Deployment {
         code: &str,
         source_map: &str,
     ) {
+        if let Some(staged) = &self.staged
+            && staged.plan.catalog == decode_value(encoded_catalog)
+        {
+            staged.complete_backfill(trees, &self.catalog);
+        }
         trees.put(BUNDLE_TREE, CODE_KEY, code.as_bytes());
         trees.put(BUNDLE_TREE, SOURCE_MAP_KEY, source_map.as_bytes());
         for key in [STAGED_DEPLOY_KEY, STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, STAGED_PROGRESS_KEY] {

@@ -166,6 +166,7 @@ impl Overlay {
         let result = backfill_result.and_then(|()| {
             let [code, source_map] = [STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY]
                 .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));
+            self.check_due_occurrences(time_ms, plan)?;
             self.push_deploy_effects(time_ms, &plan.catalog, code, source_map);
             let result = Ok(result.clone());
             self.check_record_size(&result).and(result)

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
-use curlew_types::{CallError, Catalog, DeployPlan, Dialect, Payload, TaskChange, TaskId, check_payload};
+use curlew_types::{CallError, Catalog, DeployPlan, Dialect, TaskChange, TaskId, check_payload};
 
 use super::backfill::count_row;
 use super::refuse_deploy;
 use crate::encoding::{decode_value, encode_value};
 use crate::store::{ReadStore, TASKS_TREE, Trees};
-use crate::tasks::{read_task, write_task};
-use crate::{Effect, Overlay, Recurrence, Task, TaskKey};
+use crate::tasks::write_task;
+use crate::{Overlay, Task, TaskKey};
 
 /// Returns `task` with its arguments normalized for `catalog`, or why it could not run there.
 fn migrate_task(task: Task, catalog: &Catalog) -> Result<Task, String> {
@@ -114,36 +114,4 @@ pub(super) fn migrate_tasks(trees: &mut Trees, changed_ids: &[TaskId], new: &Cat
             write_task(trees, &decode_value(key), migrate_task(task, new).ok().as_ref());
         }
     });
-}
-
-/// Returns the effects that schedule the tasks which `catalog` declares with `cron`, and remove those
-/// that it no longer does. An unchanged schedule keeps its next occurrence, even if that is overdue.
-pub(super) fn list_cron_effects<'a>(
-    store: &'a impl ReadStore,
-    catalog: &'a Catalog,
-    time_ms: u64,
-) -> impl Iterator<Item = Effect<'static>> + 'a {
-    catalog.tasks().filter_map(move |schema| {
-        let key = TaskKey::Declared(schema.id);
-        let stored = read_task(store, &key);
-        let task = schema.cron.as_ref().and_then(|cron| {
-            let arguments = check_payload(&schema.args, &Payload::EMPTY_OBJECT.0, Dialect::Native).ok()?;
-            Some(match stored.clone().filter(|task| task.recurrence.get_cron() == Some(cron)) {
-                Some(task) if task.arguments == arguments => task,
-                Some(task) => {
-                    // Nothing reads a stored error's data, which may have megabytes.
-                    let last_error =
-                        task.last_error.map(|error| Box::new(CallError { data: None, ..*error }));
-                    Task { arguments, last_error, ..task }
-                }
-                None => {
-                    let due_ms = cron.find_next_ms(time_ms).ok()?;
-                    let recurrence = Recurrence::Cron(Box::new(cron.clone()));
-                    let (run_at_ms, handler) = (Some(due_ms), schema.id);
-                    Task { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error: None }
-                }
-            })
-        });
-        (task != stored).then_some(Effect::WriteTask { key, task })
-    })
 }

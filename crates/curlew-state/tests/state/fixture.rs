@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use curlew_state::{
-    AppliedRecord, AppliedRecords, BatchId, CallOrigin, DeployAdvance, Overlay, ScanOptions, State,
-    StateConfig, StateLoader, Transaction, Version,
+    AppliedRecord, AppliedRecords, BatchId, CallOrigin, DeployAdvance, Overlay, PreparedDeploy, ScanOptions,
+    State, StateConfig, StateLoader, Transaction, Version,
 };
 use curlew_types::{
     CallError, CallId, CallResult, Epoch, Manifest, Payload, SystemCode, TableId, TaskId, Term,
@@ -224,13 +224,30 @@ impl Fixture {
 
     /// Applies the first record of a deploy, and returns its call.
     pub fn start_deploy(&mut self, manifest: Value, allow_drop: &[&str]) -> Result<CallOrigin, CallError> {
+        self.start_code(&manifest.to_string(), allow_drop, Overlay::prepare_deploy)
+    }
+
+    /// Returns to the application before the last change, without permission to drop anything.
+    pub fn roll_back(&mut self) -> Result<(), CallError> {
+        let bundle = self.drain().read_previous_bundle()?;
+        let call = self.start_code(&bundle.code, &[], Overlay::prepare_rollback)?;
+        self.finish_deploy(&call)
+    }
+
+    /// `code` is the JSON of a manifest.
+    fn start_code(
+        &mut self,
+        code: &str,
+        allow_drop: &[&str],
+        prepare: fn(&Overlay, Manifest, &[String]) -> Result<PreparedDeploy, CallError>,
+    ) -> Result<CallOrigin, CallError> {
         self.apply_all();
-        let code = manifest.to_string();
         let manifest: Manifest = json_text::from_slice(code.as_bytes()).unwrap();
         let allow_drop: Vec<_> = allow_drop.iter().map(ToString::to_string).collect();
-        let deploy = self.overlay.prepare_deploy(manifest, &allow_drop)?;
+        let deploy = prepare(&self.overlay, manifest, &allow_drop)?;
+        self.overlay.check_due_occurrences(self.time_ms, &deploy.plan)?;
         let call = self.create_next_call();
-        self.overlay.commit_deploy(self.time_ms, call.clone(), &deploy, &code, "map", Payload::NULL);
+        self.overlay.commit_deploy(self.time_ms, call.clone(), &deploy, code, "map", Payload::NULL);
         assert!(self.overlay.is_deploy_pending());
         self.apply_all();
         Ok(call)

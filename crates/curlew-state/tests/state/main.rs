@@ -14,6 +14,8 @@ mod outcomes;
 mod past_states;
 mod readers;
 mod renames;
+mod replaced_declarations;
+mod replays;
 mod revocations;
 mod shapes;
 mod size_limit;

@@ -77,8 +77,9 @@ fn generate_step() -> impl Strategy<Value = Step> {
 struct Model {
     /// The zone and the driver of each job.
     jobs: BTreeMap<u8, (u8, Option<String>)>,
-    /// The highest serial of the table of notes, or `None` while it is dropped.
-    note_count: Option<u64>,
+    /// The highest serial of the table of notes, which survives its drop.
+    note_count: u64,
+    is_notes_dropped: bool,
     /// When each task runs, and when it is due.
     task_times_ms: BTreeMap<String, (u64, u64)>,
     is_in_task: bool,
@@ -127,11 +128,11 @@ impl Model {
                 assert_eq!(transaction.delete(jobs, &encode(json!(id))), Ok(self.jobs.remove(&id).is_some()));
             }
             Operation::AddNote => {
-                if let Some(note_count) = &mut self.note_count {
-                    *note_count += 1;
+                if !self.is_notes_dropped {
+                    self.note_count += 1;
                     assert_eq!(
                         transaction.insert_json("notes", json!({ "text": "" })).unwrap()["id"],
-                        *note_count
+                        self.note_count
                     );
                 }
             }
@@ -258,7 +259,7 @@ fn run_deploy(fixture: &mut Fixture, model: &mut Model, has_extra_index: bool, h
         manifest["tables"].as_array_mut().unwrap().pop();
     }
     fixture.deploy(manifest, &["notes"]).unwrap();
-    model.note_count = has_notes.then(|| model.note_count.unwrap_or(0));
+    model.is_notes_dropped = !has_notes;
 }
 
 proptest! {
@@ -275,7 +276,7 @@ proptest! {
             ..StateConfig::default()
         };
         let mut fixture = Fixture::with_config(config);
-        let mut model = Model { note_count: Some(0), ..Model::default() };
+        let mut model = Model::default();
         let mut replicas = vec![(create_state(config), 0)];
         for step in steps {
             match step {

@@ -33,7 +33,7 @@ pub struct TaskSchema {
     /// When it recurs by itself, from the deploy on.
     pub cron: Option<CronSchedule>,
     /// The rename that has been applied already.
-    pub(super) renamed_from: Option<Name>,
+    pub renamed_from: Option<Name>,
 }
 
 /// The tables, rooms, procedures and tasks of the deployed application. The default is empty.

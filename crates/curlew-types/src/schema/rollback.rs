@@ -10,6 +10,7 @@ pub fn plan_rollback(
     mut manifest: Manifest,
     allow_drop: &[String],
 ) -> Result<DeployPlan, DeployError> {
+    let original = manifest.clone();
     let find_rename =
         |name: &Name, current_name: Option<&Name>| current_name.filter(|other| *other != name).cloned();
     for definition in &mut manifest.tables {
@@ -28,22 +29,26 @@ pub fn plan_rollback(
     }
     // An exchange of two names equals its own reversal, which would otherwise count as applied.
     let mut current = current.clone();
-    copy_applied_renames(&Catalog::default(), &mut current);
+    set_applied_renames(&Manifest::default(), &mut current);
     let mut plan = plan_deploy(&current, manifest, allow_drop)?;
-    copy_applied_renames(earlier, &mut plan.catalog);
+    set_applied_renames(&original, &mut plan.catalog);
     Ok(plan)
 }
 
-/// Gives each declaration of `target` the `renamedFrom` that its data has in `source`, or none.
-fn copy_applied_renames(source: &Catalog, target: &mut Catalog) {
+/// Gives each declaration of `target` the `renamedFrom` that `source` has for its name, or none. A later deploy of `source`
+/// then applies none of them, even to a declaration that the rollback has created again.
+fn set_applied_renames(source: &Manifest, target: &mut Catalog) {
     for table in target.tables.values_mut() {
-        let old = source.get_table_by_id(table.id);
-        table.renamed_from = old.and_then(|old| old.renamed_from.clone());
-        for (index, column) in table.columns.iter_mut().enumerate() {
-            column.renamed_from = old.and_then(|old| old.columns.get(index)?.renamed_from.clone());
+        let definition = source.tables.iter().find(|definition| definition.name == table.name);
+        table.renamed_from = definition.and_then(|definition| definition.renamed_from.clone());
+        for column in &mut table.columns {
+            let field =
+                definition.and_then(|table| table.fields.iter().find(|field| field.name == column.name));
+            column.renamed_from = field.and_then(|field| field.renamed_from.clone());
         }
     }
     for task in target.tasks.values_mut() {
-        task.renamed_from = source.get_task_by_id(task.id).and_then(|old| old.renamed_from.clone());
+        let definition = source.tasks.iter().find(|definition| definition.name == task.name);
+        task.renamed_from = definition.and_then(|definition| definition.renamed_from.clone());
     }
 }

@@ -59,7 +59,7 @@ pub struct TableSchema {
     pub(crate) primary_key: Vec<ColumnId>,
     pub(crate) has_tuple_key: bool,
     /// The rename that has been applied already.
-    pub(crate) renamed_from: Option<Name>,
+    pub renamed_from: Option<Name>,
 }
 
 /// A deployed secondary index.
