@@ -67,7 +67,7 @@ function findRetryObstacle(call) {
 
 /** @param {Call} call @param {boolean} isRetry @returns {Promise<Answer>} */
 async function sendAttempt(call, isRetry) {
-  const answer = await sendCall(call.name, call.argsText, call.key);
+  const answer = await sendCall(call.name, call.argsText, call.key, isRetry);
   pendingAnswers.delete(call.key);
   // A refusal without `seq` describes this attempt alone, so it does not resolve an earlier one.
   const isResolved = answer.seq !== undefined || (!isRetry && answer.error?.outcome !== "unknown");

@@ -75,7 +75,10 @@ def check_error_shape(attempt: Attempt, attempts: list[Attempt]) -> Iterator[Fin
         yield Finding("error_codes", f"a short procedure passed the time limit: {attempt}", is_deadline_miss=True)
         return
     if error["code"] == "access_denied" and attempt.procedure == "setAlias":
-        is_undecided = error["outcome"] == "unknown" and has_waited_for_other_attempt(attempt, attempts)
+        # Another attempt with the same key may be anywhere in the network.
+        is_undecided = attempt.has_idempotency_key or (
+            error["outcome"] == "unknown" and has_waited_for_other_attempt(attempt, attempts)
+        )
         expected: tuple[str, int] | None = ("unknown" if is_undecided else "not_executed", 403)
     elif error["code"] == "call_skipped" and attempt.procedure == "setAlias" and attempt.session_call_id is not None:
         # The session's next call has run, after a refusal whose reply was lost.

@@ -24,6 +24,11 @@ def is_final_refusal(attempt: Attempt) -> bool:
     return attempt.error.get("outcome") == "not_executed" and attempt.error["code"] not in RETRYABLE_CODES
 
 
+def is_keyed_refusal(attempt: Attempt) -> bool:
+    """Says whether `attempt` was refused for good with the outcome `unknown`, which its idempotency key causes."""
+    return attempt.has_idempotency_key and attempt.http_status is not None and 400 <= attempt.http_status < 429
+
+
 def check_withdrawals(history: History) -> Iterator[Finding]:
     for withdrawal in history.withdrawals:
         if withdrawal.last_event_seq > withdrawal.seq:
@@ -62,7 +67,7 @@ def check_refused_calls(history: History) -> Iterator[Finding]:
         elif attempt.session_call_id is not None and attempt.error.get("code") == "call_skipped":
             # The session's next call has run, after a refusal whose reply was lost.
             continue
-        elif is_final_refusal(attempt) and attempt.error["code"] != expected_code:
+        elif (is_final_refusal(attempt) or is_keyed_refusal(attempt)) and attempt.error["code"] != expected_code:
             yield Finding("error_codes", f"expected the code {expected_code}: {attempt}")
 
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_protocol::Encoding;
 use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
 use curlew_protocol::http::{
-    CallResponse, ClockReading, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER,
+    CallResponse, ClockReading, ONLY_ATTEMPT_HEADER, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER,
 };
 use curlew_protocol::link::NodeStatus;
 use curlew_types::limits::{CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
@@ -97,6 +97,8 @@ pub struct HttpClient {
     clock_offset_ms: Arc<AtomicI64>,
     /// What `MAX_TIMEOUT` counts from, if not from the start of each request.
     retry_start: Option<Box<ClockReading>>,
+    /// See [`Self::with_unused_key`].
+    has_unused_key: bool,
 }
 
 struct Request<'a> {
@@ -110,6 +112,8 @@ struct Request<'a> {
     is_idempotent: bool,
     /// A time at which the call had no outcome. It is unknown for a key that the caller may have sent before.
     undecided_at: Option<ClockReading>,
+    /// Whether it has an idempotency key with which no earlier request may run.
+    has_unused_key: bool,
 }
 
 impl Request<'_> {
@@ -146,6 +150,7 @@ impl HttpClient {
             is_pinned: false,
             clock_offset_ms: Arc::default(),
             retry_start: None,
+            has_unused_key: false,
         })
     }
 
@@ -186,6 +191,13 @@ impl HttpClient {
         Self { retry_start: Some(Box::new(retry_start)), ..self }
     }
 
+    /// States whether no earlier request with the call's own `idempotency_key` may run. Only then can its refusal have
+    /// the outcome `not_executed`.
+    #[must_use]
+    pub fn with_unused_key(self, has_unused_key: bool) -> Self {
+        Self { has_unused_key, ..self }
+    }
+
     /// Returns the endpoints.
     pub fn endpoints(&self) -> &Endpoints {
         &self.endpoints
@@ -220,6 +232,7 @@ impl HttpClient {
                 .as_deref()
                 .copied()
                 .or_else(|| options.idempotency_key.is_none().then(ClockReading::now)),
+            has_unused_key: self.has_unused_key || options.idempotency_key.is_none(),
         };
         let response = self.send_with_retries(&request).await.and_then(|response| match response {
             Response::Success(body) => {
@@ -227,9 +240,7 @@ impl HttpClient {
                 Ok(Reply { result: Ok(result.unwrap_or(Payload::NULL)), cursor })
             }
             // The caller may have sent its own key before.
-            Response::Failure(error, None)
-                if options.idempotency_key.is_some() && error.is_admission_refusal() =>
-            {
+            Response::Failure(error, None) if !request.has_unused_key && error.is_admission_refusal() => {
                 Ok(error.into_unknown().into())
             }
             Response::Failure(error, cursor) => Ok(Reply { result: Err(error), cursor }),
@@ -269,6 +280,7 @@ impl HttpClient {
             is_idempotent: is_short_read
                 || matches!(request, AdminRequest::Verify {} | AdminRequest::GetUpgradeStatus {}),
             undecided_at: None,
+            has_unused_key: false,
         };
         let response = self.send_with_retries(&request).await?;
         decode_response(self.get_current_url(), response)
@@ -299,9 +311,10 @@ impl HttpClient {
             attempt_timeout: STATUS_TIMEOUT,
             is_idempotent: true,
             undecided_at: None,
+            has_unused_key: false,
         };
         let response =
-            self.send_attempt(index, &request, ClockReading::now(), request.attempt_timeout).await?;
+            self.send_attempt(index, &request, ClockReading::now(), request.attempt_timeout, false).await?;
         decode_response(&self.endpoints.urls()[index], response)
     }
 
@@ -366,7 +379,8 @@ impl HttpClient {
                 let error = HttpError::NoResponse { url: self.get_current_url().to_string(), reason };
                 return report_failure(last_failure.unwrap_or(Err(error)), may_have_run);
             }
-            let mut result = self.send_attempt(index, request, sent_at, timeout).await;
+            let is_only_attempt = request.has_unused_key && !may_have_run;
+            let mut result = self.send_attempt(index, request, sent_at, timeout, is_only_attempt).await;
             // A gateway says `unknown` for the call's other attempts, which `may_have_run` covers.
             if let Ok(Response::Failure(error, None)) = &mut result
                 && error.is_admission_refusal()
@@ -422,6 +436,7 @@ impl HttpClient {
         request: &Request<'_>,
         sent_at: ClockReading,
         timeout: Duration,
+        is_only_attempt: bool,
     ) -> Result<Response, HttpError> {
         let base_url = &self.endpoints.urls()[index];
         let client = if is_loopback(base_url) { &self.direct_client } else { &self.proxied_client };
@@ -433,6 +448,9 @@ impl HttpClient {
             .header(SENT_TIME_HEADER, sent_ms)
             .header(CONTENT_TYPE, "application/json")
             .body(request.body.clone());
+        if is_only_attempt {
+            builder = builder.header(ONLY_ATTEMPT_HEADER, "true");
+        }
         // Only a deploy is that large.
         if let Some(undecided_at) = request.undecided_at.filter(|_| request.body.len() > MAX_REQUEST_BYTES) {
             let upload_time = MAX_TIMEOUT.saturating_sub(sent_at.duration_since(undecided_at));

@@ -190,7 +190,7 @@ impl Sender {
             .then_some(("content-length", "0"));
         let builder = Request::builder().method(&*method).uri(&url[..Position::AfterQuery]);
         let builder = (headers.iter().map(|(name, value)| (&**name, &**value)).chain(defaults).chain(length))
-            .fold(builder, |builder, (name, value)| builder.header(name, value));
+            .fold(builder, |builder, (name, value)| builder.header(name, value.as_bytes()));
         let request =
             builder.body(Full::new(body)).map_err(|error| format!("the request is invalid: {error}"))?;
         Ok((request, url.origin().ascii_serialization()))

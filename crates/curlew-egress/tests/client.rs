@@ -79,6 +79,19 @@ fn loopback_is_refused_by_name_and_in_every_notation() {
 }
 
 #[test]
+fn a_header_value_is_sent_as_utf8() {
+    let (port, heads) = start_server(|stream| stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n"));
+    let (url, headers) = (format!("http://127.0.0.1:{port}"), vec![("x-city".into(), "Tromsø".into())]);
+    let (request, (sender, receiver)) =
+        (OutboundRequest { method: "GET".into(), url, headers, body: "".into() }, channel());
+    let client = start_client(&["127.0.0.1"]);
+    client.send_request(request, LONG_TIMEOUT, move |outcome| _ = sender.send(outcome));
+    let outcome = receiver.recv().unwrap();
+    assert!(matches!(outcome, AttemptOutcome::Answered(_)), "{outcome:?}");
+    assert!(heads.recv().unwrap().contains("x-city: Tromsø"));
+}
+
+#[test]
 fn a_redirect_is_returned_and_not_followed() {
     let (port, heads) = start_server(|stream| {
         stream.write_all(b"HTTP/1.1 302 Found\r\nLocation: /b\r\nContent-Length: 2\r\n\r\nhi")

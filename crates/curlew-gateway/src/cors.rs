@@ -92,7 +92,7 @@ pub(crate) fn create_preflight_response(origin: HeaderValue) -> Response<Bytes> 
         (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, PATCH, DELETE"),
         (
             header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Cache-Control, Content-Type, Curlew-After, Curlew-Sent-Ms, Curlew-Upload-Ms, Idempotency-Key, Last-Event-ID",
+            "Authorization, Cache-Control, Content-Type, Curlew-After, Curlew-Only-Attempt, Curlew-Sent-Ms, Curlew-Upload-Ms, Idempotency-Key, Last-Event-ID",
         ),
         (header::ACCESS_CONTROL_MAX_AGE, "7200"),
     ] {

@@ -14,6 +14,9 @@ pub const SENT_TIME_HEADER: &str = "Curlew-Sent-Ms";
 /// It is at most the time for which the caller could still retry, so the attempt runs no later than a retry could.
 pub const UPLOAD_TIME_HEADER: &str = "Curlew-Upload-Ms";
 
+/// The optional header with which a caller states, as `true`, that no other attempt with its idempotency key may run.
+pub const ONLY_ATTEMPT_HEADER: &str = "Curlew-Only-Attempt";
+
 /// The `data` of the `unavailable` error that refuses a [`SENT_TIME_HEADER`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]

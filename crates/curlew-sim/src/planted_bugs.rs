@@ -334,6 +334,14 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
+        name: "refuse-retry-for-all-attempts",
+        edits: &[(
+            "curlew-gateway/src/core/calls/mod.rs",
+            "&& pending.may_have_other_request",
+            "&& pending.may_have_other_request && error.is_admission_refusal()",
+        )],
+    },
+    Bug {
         name: "redirect-executed-call-as-not-run",
         edits: &[(
             "curlew-replica/src/router/replies.rs",

@@ -114,7 +114,10 @@ async fn call_is_retried_on_other_nodes_with_one_key() {
         [Behaviour::DropConnection, Behaviour::Refuse(SystemCode::Unavailable), Behaviour::Succeed];
     let (reply, requests) = call_procedure(&behaviours).await;
     assert_eq!(reply.seq(), Some(Seq(5)));
-    assert_eq!(requests, [requests[0].as_str(); 3]);
+    // The first attempt may still run when the others are sent.
+    let retry = requests[0].replace("curlew-only-attempt: true\n", "");
+    assert_ne!(retry, requests[0]);
+    assert_eq!(requests[1..], [retry.as_str(); 2]);
     for expected in ["POST /v1/call/a%2Fb ", "idempotency-key: ", "authorization: Bearer secret"] {
         assert!(requests[0].contains(expected), "{expected} is not in {}", requests[0]);
     }
@@ -191,7 +194,8 @@ async fn client_whose_clocks_stood_still_keeps_its_key_and_reports_its_expiry_as
     // The first gateway shares the client's clock. By the second attempt, the gateways' clocks have gained 11 minutes.
     let behaviours = [Behaviour::Refuse(SystemCode::OutcomeUnknown), Behaviour::CheckSentTime(660_000)];
     let (_, requests) = call_procedure(&behaviours).await;
-    assert_eq!(requests, [requests[0].as_str(); 3]);
+    let retry = requests[0].replace("curlew-only-attempt: true\n", "");
+    assert_eq!(requests[1..], [retry.as_str(); 2]);
     // A real cluster still has the fingerprint of that key.
     let (reply, requests) =
         call_procedure(&[behaviours[0], Behaviour::Refuse(SystemCode::CallExpired)]).await;

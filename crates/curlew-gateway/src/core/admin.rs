@@ -101,6 +101,11 @@ impl AdminLinks {
                 && (admin_link.target == LinkTarget::Local || upstream.accepts_node(status))
                 && let Some(request) = admin_link.unsent.take()
             {
+                // After a pause of this process, the status can precede the timer that ends the link.
+                if now >= admin_link.heard_at + ADMIN_SILENCE_TIMEOUT {
+                    let error = DisconnectReason::Unreachable.to_error();
+                    return self.finish_request(now, link, Err(error), outputs);
+                }
                 // The request needs no node that serves, so the process may not know the cluster time.
                 if let Err(error) = check_expiry(admin_link.token_expires_ms, status.time_ms) {
                     return self.finish_request(now, link, Err(error), outputs);

@@ -69,6 +69,7 @@ use curlew_types::{Auth, CallError};
 pub use self::admission::EventStreamRequest;
 pub use self::balance::ConnectionCounter;
 pub(crate) use self::bulk_targets::SessionStep;
+pub use self::calls::HttpCallOptions;
 pub use self::delivery::WriteResult;
 pub(crate) use self::moves::MOVE_TIMEOUT;
 pub(crate) use self::output::DisconnectReason;
@@ -279,17 +280,17 @@ impl Core {
 
     /// Starts a call that arrived over HTTP. [`Output::CallReply`] answers it.
     pub fn start_call(&mut self, now: Duration, call: Call) -> RequestId {
-        self.start_traced_call(now, call, None)
+        self.start_call_with_options(now, call, HttpCallOptions::default())
     }
 
-    /// Like [`Self::start_call`], with the `traceparent` that a log line about the call shows.
-    pub fn start_traced_call(
+    /// Like [`Self::start_call`], with the request's optional headers.
+    pub fn start_call_with_options(
         &mut self,
         now: Duration,
         call: Call,
-        traceparent: Option<Box<str>>,
+        options: HttpCallOptions,
     ) -> RequestId {
-        replies::start_call(&mut self.shard, now, call, traceparent)
+        replies::start_call(&mut self.shard, now, call, options)
     }
 
     /// Adds a Server-Sent Events connection that watches a query. The core writes its whole HTTP response.

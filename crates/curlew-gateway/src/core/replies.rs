@@ -6,7 +6,7 @@ use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use curlew_types::{CallError, Epoch, ErrorOutcome};
 use rand::Rng;
 
-use super::calls::{Answer, CallSource};
+use super::calls::{Answer, CallSource, HttpCallOptions};
 use super::output::{ConnectionId, Output};
 use super::shard::ShardState;
 use super::{closing, outbox};
@@ -19,10 +19,10 @@ pub(super) fn start_call(
     shard: &mut ShardState,
     now: Duration,
     call: Call,
-    traceparent: Option<Box<str>>,
+    options: HttpCallOptions,
 ) -> RequestId {
     shard.now = now;
-    submit_call(shard, call, None, traceparent, Ok(()))
+    submit_call(shard, call, None, Some(options), Ok(()))
 }
 
 /// Takes a call, which is refused without having been sent unless `admission` allows it.
@@ -30,7 +30,7 @@ pub(super) fn submit_call(
     shard: &mut ShardState,
     call: Call,
     frame: Option<(ConnectionId, u64)>,
-    traceparent: Option<Box<str>>,
+    http_options: Option<HttpCallOptions>,
     admission: Result<(), CallError>,
 ) -> RequestId {
     let id = shard.requests.allocate_id();
@@ -40,7 +40,7 @@ pub(super) fn submit_call(
     let refusal = admission.and_then(|()| shard.check_request_capacity()).err();
     let is_sequential = frame
         .is_none_or(|(connection, _)| shard.now < shard.connections[connection].answered_at + SEQUENTIAL_GAP);
-    shard.calls.submit_call(shard.now, id, call, CallSource { frame, is_sequential, traceparent }, refusal);
+    shard.calls.submit_call(shard.now, id, call, CallSource { frame, is_sequential, http_options }, refusal);
     deliver_answers(shard);
     id
 }

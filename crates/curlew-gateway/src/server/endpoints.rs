@@ -36,9 +36,12 @@ pub(super) fn convert_request(head: &Parts, body: Vec<u8>) -> Result<InboundRequ
 pub(super) fn convert_response(result: &Payload) -> Result<Response<Bytes>, CallError> {
     let HttpResponse { status, headers, body } = decode_result(result)?;
     let builder = Response::builder().status(status);
-    let mut response =
-        (headers.iter().fold(builder, |builder, (name, value)| builder.header(name, value)).body(body))
-            .map_err(|error| CallError::system(SystemCode::OutcomeUnknown, error.to_string()))?;
+    // As a string, a value would have to be ASCII. As bytes, it may be anything that the node has accepted.
+    let builder =
+        headers.iter().fold(builder, |builder, (name, value)| builder.header(name, value.as_bytes()));
+    let mut response = builder
+        .body(body)
+        .map_err(|error| CallError::system(SystemCode::OutcomeUnknown, error.to_string()))?;
     let headers = response.headers_mut();
     headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("text/plain; charset=utf-8"));
     headers.entry(header::CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));

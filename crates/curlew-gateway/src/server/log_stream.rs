@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_protocol::admin::LogReader;
+use curlew_protocol::http::ClockReading;
 use curlew_types::json::escape_line_separators;
 use curlew_types::{CallError, Seq, SystemCode};
 use futures_util::{StreamExt, stream};
@@ -119,7 +120,10 @@ fn parse_query(query: &str) -> Result<(LogReader, bool), CallError> {
 impl LogStream {
     async fn read_page(&mut self) -> Result<Bytes, CallError> {
         let (auth, request) = (Arc::clone(&self.identity.auth), self.reader.create_request());
-        let text = self.mailbox.request(|responder| ShardMessage::Admin(auth, request, responder)).await?;
+        let text = self
+            .mailbox
+            .request(|responder| ShardMessage::Admin(auth, request, ClockReading::now(), responder))
+            .await?;
         self.tokens.check_expiry(&self.identity, read_unix_time_ms())?;
         self.tokens.check_key(&self.identity)?;
         let page = serde_json::from_str(&text).map_err(|error| {

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::http::ClockReading;
 use curlew_protocol::link::{Call, LinkResponse, NodeStatus};
 use curlew_types::{Auth, CallError, CallResult, Cursor};
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::input_age::InputAge;
 use super::socket::ClientSocket;
 use super::write_batch::WriteBatch;
-use crate::core::{ConnectionId, EventStreamRequest, LinkId, WatchStreamRequest};
+use crate::core::{ConnectionId, EventStreamRequest, HttpCallOptions, LinkId, WatchStreamRequest};
 use crate::token::Identity;
 use crate::{GatewaySink, LinkReader, LinkSink};
 
@@ -42,8 +43,9 @@ pub(super) type AdminResponder = oneshot::Sender<Result<String, CallError>>;
 pub(super) enum ShardMessage {
     Connection(NewConnection),
     /// The call comes with its `traceparent`.
-    Call(Call, Option<Box<str>>, Arc<InputAge>, CallResponder),
-    Admin(Arc<Auth>, AdminRequest, AdminResponder),
+    Call(Call, HttpCallOptions, Arc<InputAge>, CallResponder),
+    /// With the time at which the request's age was last checked.
+    Admin(Arc<Auth>, AdminRequest, ClockReading, AdminResponder),
     CheckRevocation(Arc<Auth>, AdminResponder),
     Status(oneshot::Sender<NodeStatus>),
     LinkResponses(LinkId, Vec<LinkResponse>),

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::Encoding;
-use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE};
-use curlew_protocol::http::{ClockReading, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER};
+use curlew_protocol::admin::{AdminRequest, DEPLOY_PROCEDURE, MAX_COMMAND_DELAY_MS};
+use curlew_protocol::http::{
+    ClockReading, ONLY_ATTEMPT_HEADER, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER,
+};
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::internal_calls::{VERIFY_REQUEST_PROCEDURE, decode_result, encode_arguments};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
@@ -28,7 +30,9 @@ use super::log_stream::open_log_stream;
 use super::mailbox::{Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
-use crate::core::{DisconnectReason, EventStreamRequest, SessionStep, WatchStreamRequest, WatchedQuery};
+use crate::core::{
+    DisconnectReason, EventStreamRequest, HttpCallOptions, SessionStep, WatchStreamRequest, WatchedQuery,
+};
 use crate::fingerprint::compute_fingerprint;
 use crate::input_pool::InputPool;
 use crate::query_string::EventStreamQuery;
@@ -305,11 +309,13 @@ impl Router {
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
         let arrived_ms = read_unix_time_ms();
-        // Only the leader can tell whether an earlier attempt with the same key has run. The other refusals that
-        // say `not_executed` are those that every attempt of the request gets.
-        let has_key = head.headers.contains_key("Idempotency-Key");
-        let refuse_attempt =
-            |error| if has_key { CallError { outcome: ErrorOutcome::Unknown, ..error } } else { error };
+        // Another attempt with the same key may run. The refusals that still say `not_executed` are those that every
+        // attempt of the request gets.
+        let options = read_call_options(&head.headers);
+        let may_have_other_attempt = head.headers.contains_key("Idempotency-Key") && !options.is_only_attempt;
+        let refuse_attempt = |error| {
+            if may_have_other_attempt { CallError { outcome: ErrorOutcome::Unknown, ..error } } else { error }
+        };
         let (auth, refusal) =
             self.authenticate_caller(client, &head.headers).await.map_err(refuse_attempt)?;
         let admission =
@@ -341,7 +347,7 @@ impl Router {
         if let Some(error) = refusal.as_deref().filter(|_| body.bytes.len() > MAX_REQUEST_BYTES) {
             return Err(refuse_attempt(error.clone()));
         }
-        check_age(&head.headers, arrived_ms, input_age).map_err(refuse_attempt)?;
+        check_age(&head.headers, arrived_ms, input_age, false).map_err(refuse_attempt)?;
         let is_admin = auth.is_admin();
         let payload = parse_arguments("the body", &body.bytes)?;
         drop(body);
@@ -351,13 +357,8 @@ impl Router {
         let call = Call { auth, name: name.into(), arguments, mode, refusal };
         let (result, cursor) = self
             .get_mailbox(client)
-            .request(|responder| {
-                ShardMessage::Call(call, read_traceparent(&head.headers), Arc::clone(input_age), responder)
-            })
+            .request(|responder| ShardMessage::Call(call, options, Arc::clone(input_age), responder))
             .await;
-        let result = result.map_err(|error| {
-            if cursor.is_none() && error.is_admission_refusal() { refuse_attempt(error) } else { error }
-        });
         let response = create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin);
         reserve_response(&self.response_pool, response, caller)
     }
@@ -380,7 +381,7 @@ impl Router {
             let call =
                 Call { auth: Arc::clone(&auth), name, arguments: arguments.clone(), mode, refusal: None };
             self.get_mailbox(client).request(|responder| {
-                ShardMessage::Call(call, read_traceparent(&head.headers), Arc::clone(input_age), responder)
+                ShardMessage::Call(call, read_call_options(&head.headers), Arc::clone(input_age), responder)
             })
         };
         let handler_name =
@@ -419,17 +420,21 @@ impl Router {
         let auth = self.authenticate_reader(client, &head.headers).await?.auth;
         let request =
             Encoding::Json.decode(&body.bytes).map_err(|error| create_malformed_error(error.to_string()))?;
-        check_age(&head.headers, arrived_ms, input_age)?;
+        let checked_at = ClockReading::now();
+        check_age(&head.headers, arrived_ms, input_age, AdminRequest::is_command(&request))?;
         if !auth.is_admin() && !AdminRequest::is_for_readers(&request) {
             return Err(CallError::system(SystemCode::AccessDenied, ADMIN_ROLE_MESSAGE));
         }
         // A session has several connections, and only the shard that began it knows its node.
         let is_session_step = SessionStep::from_request(&request).is_some();
         let mailbox = if is_session_step { &self.mailboxes[0] } else { self.get_mailbox(client) };
-        Ok(match mailbox.request(|responder| ShardMessage::Admin(auth, request, responder)).await {
-            Ok(text) => create_json_response(StatusCode::OK, text),
-            Err(error) => create_call_response(Err(error), None, true),
-        })
+        Ok(
+            match mailbox.request(|responder| ShardMessage::Admin(auth, request, checked_at, responder)).await
+            {
+                Ok(text) => create_json_response(StatusCode::OK, text),
+                Err(error) => create_call_response(Err(error), None, true),
+            },
+        )
     }
 
     async fn scrape_metrics(
@@ -539,14 +544,20 @@ fn parse_arguments(part_name: &str, text: &[u8]) -> Result<Payload, CallError> {
 /// Refuses a request that may be old, and whose head was read at the Unix time `arrived_ms`.
 ///
 /// It follows the read of the body, so that a caller that is still sending does not get a reset in place of the error.
-fn check_age(headers: &HeaderMap, arrived_ms: u64, input_age: &InputAge) -> Result<(), CallError> {
+fn check_age(
+    headers: &HeaderMap,
+    arrived_ms: u64,
+    input_age: &InputAge,
+    is_command: bool,
+) -> Result<(), CallError> {
     input_age.check_request()?;
     let Some(sent_ms) = parse_time_header(headers, SENT_TIME_HEADER)? else { return Ok(()) };
     let upload_ms = parse_time_header(headers, UPLOAD_TIME_HEADER)?.unwrap_or(0).min(MAX_UPLOAD_TIME_MS);
     // A slow body can take longer than an outcome is kept.
     let now_ms = read_unix_time_ms();
     let min_sent_ms = arrived_ms.max(now_ms.saturating_sub(upload_ms)).saturating_sub(MAX_SENT_TIME_LAG_MS);
-    if (min_sent_ms..=arrived_ms + MAX_SENT_TIME_LEAD_MS).contains(&sent_ms) {
+    let is_late_command = is_command && sent_ms.abs_diff(now_ms) > MAX_COMMAND_DELAY_MS;
+    if (min_sent_ms..=arrived_ms + MAX_SENT_TIME_LEAD_MS).contains(&sent_ms) && !is_late_command {
         return Ok(());
     }
     let message =
@@ -591,6 +602,11 @@ fn accept_websocket(request: &Request<&mut IncomingBody>, client: Client) -> Res
 
 fn add_random_retry_hint(error: CallError) -> CallError {
     add_retry_hint(error, || rand::random_range(sse::RETRY_RANGE_MS))
+}
+
+fn read_call_options(headers: &HeaderMap) -> HttpCallOptions {
+    let is_only_attempt = headers.get(ONLY_ATTEMPT_HEADER).is_some_and(|value| value == "true");
+    HttpCallOptions { traceparent: read_traceparent(headers), is_only_attempt }
 }
 
 /// Returns the four hexadecimal fields of a W3C `traceparent` header. Any other value is ignored, and so never logged.

@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use curlew_protocol::admin::MAX_COMMAND_DELAY_MS;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
+use curlew_types::{CallError, SystemCode};
 use mio::{Events, Poll, Token};
 use slotmap::{Key, KeyData, SecondaryMap};
 
@@ -218,11 +220,19 @@ impl Shard {
     fn handle_message(&mut self, now: Duration, message: ShardMessage, writer: &mut Writer) {
         match message {
             ShardMessage::Connection(connection) => self.add_connection(now, connection),
-            ShardMessage::Call(call, traceparent, input_age, responder) => {
+            ShardMessage::Call(call, options, input_age, responder) => {
                 self.call_responders
-                    .insert(self.core.start_traced_call(now, call, traceparent), (input_age, responder));
+                    .insert(self.core.start_call_with_options(now, call, options), (input_age, responder));
             }
-            ShardMessage::Admin(auth, request, responder) => {
+            // Its caller may have given up, and repeated it elsewhere.
+            ShardMessage::Admin(_, request, checked_at, responder)
+                if request.is_command() && checked_at.elapsed().as_millis() > MAX_COMMAND_DELAY_MS.into() =>
+            {
+                let message =
+                    format!("the command waited over {MAX_COMMAND_DELAY_MS} ms at the gateway; retry");
+                drop(responder.send(Err(CallError::system(SystemCode::Unavailable, message))));
+            }
+            ShardMessage::Admin(auth, request, _, responder) => {
                 self.admin_responders.insert(self.core.start_admin_request(now, auth, request), responder);
             }
             ShardMessage::CheckRevocation(auth, responder) => {

@@ -131,6 +131,21 @@ fn request_with_a_distant_send_time_is_refused_with_the_gateways_time() {
 }
 
 #[test]
+fn command_whose_send_time_is_seconds_away_is_refused() {
+    let gateway = TestGateway::start(|_| {});
+    for sent_ms in [read_unix_time_ms() - 6_000, read_unix_time_ms() + 55_000] {
+        let (stream, request) = (gateway.connect(), ("/v1/admin", r#"{"removeMember": {"name": "n2"}}"#));
+        write_text(
+            &stream,
+            &format_request(request, &format!("Connection: close\r\nCurlew-Sent-Ms: {sent_ms}\r\n")),
+        );
+        let (status, body) = HttpResponse::read(stream).into_json();
+        assert_eq!(status, 503, "{body}");
+        assert!(body["error"]["data"]["gatewayTimeMs"].is_u64(), "{body}");
+    }
+}
+
+#[test]
 fn request_whose_send_time_grows_old_during_its_body_is_refused() {
     let gateway = TestGateway::start(|_| {});
     let expiry_ms = read_unix_time_ms() + 1_000;

@@ -135,7 +135,24 @@ pub enum TableRequest {
     },
 }
 
+/// How long a [command](super::AdminRequest::is_command) may take to reach its gateway, and again to start on its node.
+pub const MAX_COMMAND_DELAY_MS: u64 = 5_000;
+
 impl super::AdminRequest {
+    /// Returns whether it changes the cluster. It has no idempotency key, so a delayed one must not run.
+    pub fn is_command(&self) -> bool {
+        match self {
+            Self::ReadLog { .. }
+            | Self::Archive(_)
+            | Self::Backup(_)
+            | Self::Table(_)
+            | Self::Verify {}
+            | Self::GetUpgradeStatus {} => false,
+            Self::Restore(request) => matches!(request, RestoreRequest::Finish { .. }),
+            _ => true,
+        }
+    }
+
     /// Returns whether the role `curlew:reader` may send it. That role reads the log and the tables, and nothing else.
     pub fn is_for_readers(&self) -> bool {
         matches!(

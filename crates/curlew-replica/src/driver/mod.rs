@@ -77,8 +77,8 @@ pub enum DriverInput {
     ReadLog(LogRead),
     /// The records through this entry are past the log's retention time.
     LogExpired(LogIndex),
-    /// An admin asks for a change to the cluster.
-    Admin(ReplyAddress, AdminOperation),
+    /// An admin asks for a change to the cluster, which must start by this time.
+    Admin(ReplyAddress, AdminOperation, Duration),
     /// This node streams to a gateway with traffic.
     ClientsServed,
     /// The process is about to exit.
@@ -401,7 +401,10 @@ impl StateMachine for Driver {
             DriverInput::RequestBarrier(id) => drop(consensus.request_read_barrier(now, id)),
             DriverInput::ReadLog(read) => self.forward_log_read(read, outbox),
             DriverInput::LogExpired(index) => self.checkpoints.handle_log_expired(index),
-            DriverInput::Admin(address, operation) => self.start_admin_operation(now, address, operation),
+            DriverInput::Admin(address, _, deadline) if now > deadline => {
+                outbox.refuse_admin(address, crate::router::create_late_command_error())
+            }
+            DriverInput::Admin(address, operation, _) => self.start_admin_operation(now, address, operation),
             DriverInput::ClientsServed => consensus.record_clients(),
             DriverInput::BeginShutdown => {
                 self.is_shutting_down = true;

@@ -5,6 +5,7 @@
 mod barriers;
 mod bulk;
 mod census;
+mod command_deadlines;
 mod lag;
 mod members;
 mod movable_streams;
@@ -33,6 +34,8 @@ use rand_chacha::ChaCha8Rng;
 
 use self::barriers::Barriers;
 use self::census::GatewayCensus;
+use self::command_deadlines::CommandDeadlines;
+pub(crate) use self::command_deadlines::create_late_command_error;
 use self::lag::LagMonitor;
 use self::members::Members;
 use self::movable_streams::MovableStreams;
@@ -172,6 +175,7 @@ pub struct Router {
     release: Release,
     upgrades: Upgrades,
     census: GatewayCensus,
+    command_deadlines: CommandDeadlines,
 }
 
 impl Router {
@@ -231,6 +235,7 @@ impl Router {
             release: config.release.clone(),
             upgrades: Upgrades::default(),
             census: GatewayCensus::default(),
+            command_deadlines: CommandDeadlines::default(),
         }
     }
 
@@ -507,6 +512,7 @@ impl StateMachine for Router {
             RouterInput::LinkOpened(link) => {
                 self.update_availability(now, outbox);
                 self.streams.open(link);
+                self.command_deadlines.add_link(link, now);
                 outbox.respond(link, LinkResponse::Status(self.create_status(now)));
                 self.send_shapes(link, outbox);
             }
@@ -519,6 +525,7 @@ impl StateMachine for Router {
             }
             RouterInput::LinkClosed(link) => {
                 self.upgrades.remove_link(link);
+                self.command_deadlines.remove_link(link);
                 self.streams.close(link);
                 self.movable_streams.remove_link(link);
                 self.subscriptions.close_link(link, outbox);

@@ -16,7 +16,7 @@ use rand::Rng;
 use super::barriers::{Released, Usage};
 use super::bulk::BulkRequest;
 use super::streams::HistoryRequest;
-use super::{Router, describe_reason};
+use super::{Router, create_late_command_error, describe_reason};
 use crate::LogQuery;
 use crate::committed_log::{LogRead, LogRequest};
 use crate::driver::AdminOperation;
@@ -223,6 +223,10 @@ impl Router {
         request: AdminRequest,
         outbox: &mut Outbox,
     ) {
+        let deadline = self.command_deadlines.get_deadline(address.link, now);
+        if request.is_command() && deadline.is_none() {
+            return outbox.refuse_admin(address, create_late_command_error());
+        }
         let operation = match request {
             AdminRequest::Init {} => AdminOperation::Initialize,
             AdminRequest::AddMember { name, peer_address } => AdminOperation::AddMember(name, peer_address),
@@ -268,7 +272,7 @@ impl Router {
                 };
             }
         };
-        outbox.push(Output::Driver(DriverInput::Admin(address, operation)));
+        outbox.push(Output::Driver(DriverInput::Admin(address, operation, deadline.unwrap_or_default())));
     }
 
     fn accept_bulk_request(

@@ -16,8 +16,8 @@ use super::slow_calls::{create_interpreter, create_json_call};
 use super::{create_call, create_now, create_state, receive_call};
 use crate::router::ConsensusView;
 use crate::{
-    DriverInput, ExecutorInput, LinkId, MIN_WATCH_WORKER_COUNT, Outbox, Output, QueryWorker, ReplicaConfig,
-    Router, RouterInput, StateMachine, Subscriptions, WatchQueue,
+    DriverInput, ExecutorInput, LinkId, MIN_WATCH_WORKER_COUNT, Now, Outbox, Output, QueryWorker,
+    ReplicaConfig, Router, RouterInput, StateMachine, Subscriptions, WatchQueue,
 };
 
 const LINK: LinkId = LinkId(1);
@@ -324,4 +324,23 @@ fn a_check_needs_no_barrier_for_another_callers_refusal_that_read_the_time() {
         0,
         "a check waits for the barrier of another caller's refusal"
     );
+}
+
+#[test]
+fn a_command_that_arrives_long_after_its_link_opened_is_refused() {
+    let send_request = |request: AdminRequest, now: Now| {
+        let (mut router, mut outbox) = (start_router(), Outbox::new("n1".into()));
+        let request = LinkRequest::Admin { id: 1, auth: Arc::new(Auth::ANONYMOUS), request };
+        router.handle_input(now, RouterInput::LinkRequests(LINK, vec![request]), &mut outbox);
+        outbox.drain().find_map(|output| match output {
+            Output::Driver(DriverInput::Admin(_, _, deadline)) => Some(deadline),
+            _ => None,
+        })
+    };
+    let create_removal = || AdminRequest::RemoveMember { name: "n2".into() };
+    let [prompt, late] = [1, 6].map(|delay_s| create_now(NOW + Duration::from_secs(delay_s)));
+    assert_eq!(send_request(create_removal(), prompt), Some(NOW + Duration::from_secs(5)));
+    assert_eq!(send_request(create_removal(), late), None);
+    let after_suspension = Now { wall_ms: late.wall_ms, ..prompt };
+    assert_eq!(send_request(create_removal(), after_suspension), None);
 }

@@ -60,8 +60,15 @@ impl CallTable {
         self.by_id.insert(id, call);
     }
 
-    pub fn begin_attempt(&mut self, call: CallIndex) {
+    /// Returns whether no earlier attempt of `call` may run.
+    pub fn begin_attempt(&mut self, call: CallIndex) -> bool {
         self.calls[call].live_attempt_count += 1;
+        self.calls[call].live_attempt_count == 1
+    }
+
+    /// Notes that `call` was reported as `not_executed` in all of its attempts.
+    pub fn end_attempts(&mut self, call: CallIndex) {
+        self.calls[call].live_attempt_count = 0;
     }
 
     pub fn set_floor(&mut self, call: CallIndex, floor: ReadFloor) {

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_gateway::core::{Core, Output};
+use curlew_gateway::core::{Core, HttpCallOptions, Output};
 use curlew_protocol::link::{Call, CallMode, RequestId};
-use curlew_types::{Arguments, Auth, CallId, Cursor, Dialect, Epoch, Payload};
+use curlew_types::{Arguments, Auth, CallId, Cursor, Dialect, Epoch, ErrorOutcome, Payload};
 use rand::Rng;
 
 use super::create_auth;
@@ -153,17 +153,28 @@ impl World {
         request: Call,
         retry_until: Duration,
     ) {
-        self.checker.calls.begin_attempt(call);
+        let is_only_attempt = self.checker.calls.begin_attempt(call);
         let had_committed = self.checker.has_committed(call);
         self.checker.coverage.record_if(had_committed, Path::StoredOutcomeRetry);
         let attempt = request.clone();
-        let start = move |core: &mut Core, now| core.start_call(now, attempt);
+        let options = HttpCallOptions { is_only_attempt, traceparent: None };
+        let start = move |core: &mut Core, now| core.start_call_with_options(now, attempt, options);
         let check = move |world: &mut Self, response| {
             let Output::CallReply { result, cursor, .. } = response else {
                 unreachable!("it answers a call")
             };
             trace!(world, "call {call} <- {}: {result:?} at {cursor:?}", world.servers[gateway].name);
             world.checker.check_mutation_reply(call, &result, cursor);
+            // With a key, the outcome covers every attempt, and also one that is still in the network.
+            if !is_only_attempt
+                && result.as_ref().is_err_and(|error| error.outcome == ErrorOutcome::NotExecuted)
+            {
+                assert!(
+                    !world.checker.has_committed(call),
+                    "call {call} has committed, but its retry got {result:?}"
+                );
+                world.checker.calls.end_attempts(call);
+            }
             if had_committed {
                 world.checker.check_retry_reply(call, &result);
             }

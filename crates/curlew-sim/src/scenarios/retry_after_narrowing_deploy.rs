@@ -52,6 +52,25 @@ fn a_retry_through_another_gateway_gets_the_stored_outcome() {
     });
 }
 
+/// No node knows of the first attempt when the leader refuses the retry.
+#[test]
+fn an_attempt_that_is_delayed_past_its_refused_retry_may_commit() {
+    run_scenario(|world, [leader, first_gateway, second_gateway]| {
+        narrow_arguments(world, leader);
+        let request_routes = [(world.clients.http[CLIENT].host, first_gateway)];
+        world.close_routes(&request_routes, Closure::Hold);
+        let call = world.start_mutation(first_gateway, LABEL_ZONE);
+        world.retry_over_http(CLIENT, second_gateway, call);
+        world.wait_until("the caller has stopped retrying", |world| world.clients.is_idle());
+        assert!(!world.checker.has_committed(call));
+
+        let rollback = world.deploy_version(leader, FIELD_VERSION - 1);
+        assert_eq!(world.wait_for_commit(rollback), None);
+        world.open_routes(&request_routes);
+        assert_eq!(world.wait_for_commit(call), None);
+    });
+}
+
 #[test]
 fn the_next_leader_gives_a_retry_the_stored_outcome() {
     run_scenario(|world, [leader, first_gateway, second_gateway]| {

@@ -162,7 +162,9 @@ impl Overlay {
         // The call was young enough when it was staged, but its session may have given up on it since.
         // The deploy then ends all the same, but stores no outcome.
         let call = CallOrigin { first_sent_ms: time_ms.max(self.time_ms()), ..call.clone() };
-        let is_awaited = self.admit_call(&call, time_ms) == Admission::Run;
+        // It may have been admitted past a previous call that was refused, and so never gets an outcome.
+        let is_awaited =
+            matches!(self.admit_call(&call, time_ms), Admission::Run | Admission::WaitForPrevious);
         let result = backfill_result.and_then(|()| {
             let [code, source_map] = [STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY]
                 .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));

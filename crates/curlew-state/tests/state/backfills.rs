@@ -218,6 +218,21 @@ fn a_deploy_finishes_after_its_session_has_given_up_on_it() {
     assert_eq!(list_jobs(&mut fixture, "byRank").len(), JOB_COUNT as usize);
 }
 
+#[test]
+fn a_deploy_that_follows_a_refused_call_of_its_session_stores_its_outcome() {
+    let mut fixture = create_fixture();
+    let call = CallOrigin {
+        order: Some(SessionCall { previous: 1, lowest: 1 }),
+        ..create_call(CallId::Session { session: SessionId(1), number: 2 }, START_MS)
+    };
+    fixture.apply_all();
+    let deploy =
+        fixture.overlay.prepare_deploy(serde_json::from_value(create_target()).unwrap(), &[]).unwrap();
+    fixture.overlay.commit_deploy(START_MS, call.clone(), &deploy, "new code", "", Payload::NULL);
+    assert!(fixture.drain().has_staged_deploy());
+    assert_eq!(fixture.finish_deploy(&call), Ok(()));
+}
+
 /// Starts a deploy that adds one index to `jobs`.
 fn start_index_deploy(fixture: &mut Fixture) -> CallOrigin {
     let mut manifest = create_manifest();

@@ -125,7 +125,7 @@ pub async fn send_deploy(
     let mut undecided_at = ClockReading::now();
     loop {
         let (client, report_count) = (connection.create_http_client()?, display.report_count);
-        let deploy_client = client.clone().with_retry_start(undecided_at);
+        let deploy_client = client.clone().with_retry_start(undecided_at).with_unused_key(!may_have_run);
         let reply = tokio::select! {
             reply = deploy_client.call(DEPLOY_PROCEDURE, &arguments, &options) => reply,
             never = display.poll_progress(&client, &mut undecided_at) => match never {},

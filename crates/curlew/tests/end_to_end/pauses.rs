@@ -56,7 +56,10 @@ fn a_paused_procedure_is_refused_and_a_retry_gets_its_stored_outcome() {
     assert_eq!(run_command(&cluster, ["pause", "add", "listAttempts"]), "paused add\npaused listAttempts");
     assert_eq!(run_command(&cluster, ["pause", "add"]), "add was already paused");
     assert_eq!(run_command(&cluster, ["pause", "--list"]), "add\nlistAttempts");
-    assert_contains(send_with_key("during").expect_error(423, "paused", "not_executed"), "\"add\"");
+    // An earlier attempt with the key could arrive after the resume, unless the caller knows that there is none.
+    assert_contains(send_with_key("during").expect_error(423, "paused", "unknown"), "\"add\"");
+    let headers = [("Idempotency-Key", "during"), ("Curlew-Only-Attempt", "true")];
+    admin.send_with_headers("add", "{}", &headers).expect_error(423, "paused", "not_executed");
     admin.send("listAttempts", json!({ "name": "add" })).expect_error(423, "paused", "not_executed");
     assert_eq!(send_with_key("before").body, committed);
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId, StageTimes};
 use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
-use curlew_types::{CallError, CallResult, Cursor, SystemCode};
+use curlew_types::{CallError, CallId, CallResult, Cursor, ErrorOutcome, SystemCode};
 
 use self::batches::LinkBatches;
 use self::call_log::{CallLog, CallTrace, FinishedCall};
@@ -62,7 +62,16 @@ pub(super) struct CallSource {
     pub frame: Option<(ConnectionId, u64)>,
     /// See [`batches`].
     pub is_sequential: bool,
+    pub http_options: Option<HttpCallOptions>,
+}
+
+/// The optional headers of an HTTP call.
+#[derive(Debug, Default)]
+pub struct HttpCallOptions {
+    /// What a log line about the call shows of the caller's trace.
     pub traceparent: Option<Box<str>>,
+    /// Whether the caller states that no other attempt with the call's idempotency key may run.
+    pub is_only_attempt: bool,
 }
 
 struct PendingCall {
@@ -75,6 +84,9 @@ struct PendingCall {
     is_sequential: bool,
     /// Whether an earlier attempt may have committed, or may still commit.
     may_have_run: bool,
+    /// Whether the caller may have sent its idempotency key in another HTTP request. That one can be in any gateway or
+    /// socket buffer, and can run once the cause of a refusal has ended, so no node can rule it out.
+    may_have_other_request: bool,
     trace: CallTrace,
 }
 
@@ -164,7 +176,7 @@ impl CallTable {
         now: Duration,
         id: RequestId,
         call: Call,
-        CallSource { frame, is_sequential, traceparent }: CallSource,
+        CallSource { frame, is_sequential, http_options }: CallSource,
         refusal: Option<CallError>,
     ) {
         self.now = now;
@@ -175,6 +187,8 @@ impl CallTable {
         };
         self.sessions.forget_refusal(frame, &call);
         let attempt = Attempt::AwaitingRoute;
+        let HttpCallOptions { traceparent, is_only_attempt } = http_options.unwrap_or_default();
+        let has_key = matches!(call.mode, CallMode::Any { call_id: CallId::Key(_), .. });
         let pending = PendingCall {
             call,
             frame,
@@ -183,6 +197,7 @@ impl CallTable {
             needs_leader,
             is_sequential,
             may_have_run: false,
+            may_have_other_request: has_key && !is_only_attempt,
             trace: CallTrace { traceparent, ..CallTrace::default() },
         };
         self.size_bytes += pending.size_bytes();
@@ -509,13 +524,13 @@ impl CallTable {
         &mut self,
         id: RequestId,
         result: CallResult,
-        cursor: Option<Cursor>,
+        mut cursor: Option<Cursor>,
         retry_after_ms: Option<u32>,
     ) {
         self.end_attempt(id, true);
         let pending = self.pending.remove(&id).expect("an answered call is pending");
         self.size_bytes -= pending.size_bytes();
-        let result = result.map_err(|error| {
+        let mut result = result.map_err(|error| {
             if cursor.is_some() {
                 return error;
             }
@@ -534,6 +549,14 @@ impl CallTable {
             );
             CallError::system(SystemCode::OutcomeUnknown, message)
         });
+        // A key that another call has used refuses every request of this one.
+        if let Err(error) = &mut result
+            && error.outcome == ErrorOutcome::NotExecuted
+            && pending.may_have_other_request
+            && error.system_code() != Some(SystemCode::IdempotencyKeyReused)
+        {
+            (error.outcome, cursor) = (ErrorOutcome::Unknown, None);
+        }
         let PendingCall { ref call, frame, created_at, ref trace, .. } = *pending;
         let (frame_id, error) = (frame.map(|(_, frame_id)| frame_id), result.as_ref().err());
         self.log.record_call(self.now, &FinishedCall { call, frame_id, created_at, trace, error, cursor });

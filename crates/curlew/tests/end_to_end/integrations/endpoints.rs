@@ -37,6 +37,14 @@ fn an_endpoint_gets_the_raw_request_and_answers_after_its_commit() {
 }
 
 #[test]
+fn a_response_header_that_is_not_ascii_is_sent_as_utf8() {
+    let (cluster, _) = start_application(1, &[]);
+    let response = send_request(&cluster.urls()[0], "/echo/a?value=Troms%C3%B8%F0%9F%9A%9A", KEY, b"");
+    assert_eq!(response.status(), 201);
+    assert_eq!(response.headers()["x-value"].as_bytes(), "Tromsø🚚".as_bytes());
+}
+
+#[test]
 fn a_refused_or_failed_request_changes_nothing() {
     let (cluster, admin) = start_application(1, &[]);
     let url = &cluster.urls()[0];

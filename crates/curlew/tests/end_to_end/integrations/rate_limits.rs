@@ -46,7 +46,7 @@ fn the_count_is_exact_across_gateways_retries_and_a_failover() {
     replace_leader(&mut cluster);
     check_burst(&cluster.urls(), &ann, [3, 57], || {});
     let refusal = send_pin("right", "c");
-    refusal.expect_error(429, "rate_limited", "not_executed");
+    refusal.expect_error(429, "rate_limited", "unknown");
     assert!(refusal.body["error"]["data"]["retryAfterMs"].as_u64() > Some(3_000_000), "{refusal:?}");
     assert_eq!(send_pin("right", "b").status, 200);
     admin.call("checkPin", json!({ "pin": "right" }));

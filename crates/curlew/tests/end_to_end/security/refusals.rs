@@ -75,11 +75,9 @@ fn a_caller_that_may_call_nothing_adds_nothing_to_the_log() {
             (1..=50).for_each(|index| session.send_mutation(index, (index, 0), name, args.clone()));
             (0..50).for_each(|_| session.socket.expect_error("reply", code));
             let caller = Caller::new(&url).with_token(*token);
-            caller.send_with_headers(name, args, &[("Idempotency-Key", "key")]).expect_error(
-                *status,
-                code,
-                "not_executed",
-            );
+            caller
+                .send_with_headers(name, args, &[("Idempotency-Key", "key"), ("Curlew-Only-Attempt", "true")])
+                .expect_error(*status, code, "not_executed");
             assert_eq!(count_logged_calls(&cluster), start_count, "the logged calls after {name}");
         }
     }
@@ -115,7 +113,9 @@ fn a_retry_of_a_committed_mutation_is_never_reported_as_not_executed() {
     let (secret, urls) = (read_secret(&cluster), cluster.urls());
     let call = |url: &str, token: &str, name: &str, key: &str| {
         let body = if name == "logOut" { "{}" } else { r#"{"id": 1}"# };
-        Caller::new(url).with_token(Some(token)).send_with_headers(name, body, &[("Idempotency-Key", key)])
+        // With the second header, only the leader's search for an outcome makes a refusal `unknown`.
+        let headers = [("Idempotency-Key", key), ("Curlew-Only-Attempt", "true")];
+        Caller::new(url).with_token(Some(token)).send_with_headers(name, body, &headers)
     };
 
     // The call revokes its own caller.

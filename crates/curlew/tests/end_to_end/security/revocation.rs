@@ -59,11 +59,13 @@ fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts()
         for url in &urls {
             let caller = Caller::new(url).with_token(Some(&old_token));
             for name in ["getCount", "increment"] {
-                caller.send_with_headers(name, "{}", &[("Idempotency-Key", "key")]).expect_error(
-                    401,
-                    "token_revoked",
-                    "not_executed",
-                );
+                caller
+                    .send_with_headers(
+                        name,
+                        "{}",
+                        &[("Idempotency-Key", "key"), ("Curlew-Only-Attempt", "true")],
+                    )
+                    .expect_error(401, "token_revoked", "not_executed");
             }
             open_events(url, &old_token).unwrap_err().expect_error(401, "token_revoked", "not_executed");
             Socket::open(url, Some(&old_token)).expect_error("closed", "token_revoked");

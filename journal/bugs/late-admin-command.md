@@ -1,0 +1,27 @@
+# A failed `member remove` ran later, and removed the member's replacement
+
+**Found by** an independent model tester who followed up a lead in this journal.
+
+**How it showed.** A node was paused after it had accepted a gateway's admin link. The command failed, and the operator repeated it elsewhere and added a new disk under the same name.
+The node resumed 25 s later, read the request, and removed the new member.
+
+**Cause.** An admin request has no idempotency key, and nothing limited its age after the gateway. Before the gateway, the limits were those of calls, 40 s and 4 min, which rely on a key.
+
+**Fix.** A request that changes the cluster now has a deadline at each stage.
+
+| Where it waits | Check |
+|---|---|
+| Before the gateway | `Curlew-Sent-Ms` must be within 5 s of the gateway's clock. The limit is symmetric, or a caller whose clock is ahead would have none. `HttpClient` already corrects its clock from the refusal. |
+| For the gateway's shard | It is refused after 5 s. Dropping it when its caller disconnects would not do, since the server allows a half-closed connection. |
+| For the link's first status | It is not sent if the link's 10 s have passed, even if that status precedes the timer. |
+| Between the gateway and the node | The router refuses it if its link is over 5 s old, on the monotonic or the wall clock. |
+| For the driver's thread | The driver checks the same deadline. |
+
+Echoing the time of the node's status in the request was the first idea. But each admin request has its own link, and is sent after that link's first status, so the link's age already bounds it.
+That needs no new field, covers gateways of release 0.4.0, and does not depend on cluster time, which a node outside a cluster lacks.
+
+A command that has started still runs for up to 10 s, as documented. A raw HTTP caller without `Curlew-Sent-Ms` has only the 40 s limit before the gateway.
+
+**Cost.** A command is refused with `unavailable`, and retried by the command line, if a node takes over 5 s to start it. A clock that is over 5 s wrong costs one more round trip.
+
+**Tests.** `a_command_that_arrives_long_after_its_link_opened_is_refused` and `command_whose_send_time_is_seconds_away_is_refused`.
