@@ -1,6 +1,7 @@
 //! A gateway's settings.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use curlew_types::NodeName;
@@ -13,6 +14,10 @@ pub const DEFAULT_LINK_WINDOW_BYTES: u64 = curlew_protocol::flow_control::REQUES
 /// A result of the largest size fits, even as JSON with an escape for each byte.
 const MIN_POOL_BYTES: usize = 8 * MAX_OUTPUT_BYTES_PER_CALL;
 const MIN_SHARD_POOL_BYTES: usize = 2 * MAX_OUTPUT_BYTES_PER_CALL;
+/// The most that an HTTP connection holds outside the pools: its task, hyper's buffers, and a small head and body.
+const HTTP_CONNECTION_BYTES: usize = 64 << 10;
+/// The HTTP connections together may hold as much as this many pools for rooms.
+const HTTP_CONNECTION_POOL_COUNT: usize = 4;
 
 /// The nodes that a gateway starts from. It learns the other members from them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +52,8 @@ pub struct GatewayConfig {
     /// The client connections that may be open at once. The process's limit on descriptors, less a reserve,
     /// applies too.
     pub max_connection_count: usize,
+    /// Those of them that may be HTTP connections, which have not become a WebSocket or an event stream.
+    pub max_http_connection_count: usize,
     /// How often each connection gets a heartbeat. A client that is silent for twice as long is
     /// disconnected.
     pub heartbeat_interval: Duration,
@@ -100,6 +107,8 @@ pub struct GatewayConfig {
     pub rate_limits: crate::RateLimits,
     /// Counts the connections of all shards, so no other gateway may use it.
     pub connections: Arc<crate::core::ConnectionCounter>,
+    /// Counts the output that the sockets of all shards have not accepted, so no other gateway may use it.
+    pub output_bytes: Arc<AtomicUsize>,
     /// The epoch that all shards follow, so no other gateway may use it.
     pub shared_epoch: Arc<crate::core::SharedEpoch>,
     /// What `/metrics` serves. The gateway adds its own metrics, so no other gateway may use them.
@@ -120,6 +129,7 @@ impl GatewayConfig {
             shard_count: 4,
             http_thread_count: 2,
             max_connection_count: 1 << 20,
+            max_http_connection_count: 1 << 20,
             heartbeat_interval: Duration::from_secs(10),
             hello_timeout: Duration::from_secs(10),
             request_read_timeout: Duration::from_secs(30),
@@ -144,6 +154,7 @@ impl GatewayConfig {
             link_window_bytes: DEFAULT_LINK_WINDOW_BYTES,
             rate_limits: crate::RateLimits::default(),
             connections: Arc::default(),
+            output_bytes: Arc::default(),
             shared_epoch: Arc::default(),
             metrics: crate::Metrics::default(),
         }
@@ -151,12 +162,15 @@ impl GatewayConfig {
 
     /// Lowers the five pools and the room buffers to about `budget_bytes` together. A shard's share of a pool
     /// still holds the largest message, so set `shard_count` first. The room pool and the live queries' results
-    /// each get a further sixth, with no maximum, because their use grows with the connections.
+    /// each get a further sixth, with no maximum, because their use grows with the connections. So does the
+    /// limit on HTTP connections.
     pub fn limit_memory(&mut self, budget_bytes: usize) {
         let min_pool_bytes = MIN_POOL_BYTES.max(self.shard_count * MIN_SHARD_POOL_BYTES);
         self.room_pool_bytes = (budget_bytes / 6).max(min_pool_bytes);
         self.watch_result_bytes = self.room_pool_bytes;
         self.queue_bytes = self.queue_bytes.min(self.room_pool_bytes);
+        let http_connection_count = self.room_pool_bytes / HTTP_CONNECTION_BYTES * HTTP_CONNECTION_POOL_COUNT;
+        self.max_http_connection_count = self.max_http_connection_count.min(http_connection_count);
         self.room_buffer_bytes = self.room_buffer_bytes.min(budget_bytes / 6);
     }
 }

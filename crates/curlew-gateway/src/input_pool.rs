@@ -10,8 +10,10 @@ use parking_lot::Mutex;
 use crate::rate_limits::Caller;
 
 /// Input up to this size needs no reservation, so small requests are served while the pool is full.
-const UNPOOLED_INPUT_BYTES: usize = 16 << 10;
+pub(crate) const UNPOOLED_INPUT_BYTES: usize = 16 << 10;
 
+/// A clone shares the pool.
+#[derive(Clone)]
 pub(crate) struct InputPool {
     limit_bytes: usize,
     usage: Arc<Mutex<Usage>>,
@@ -90,7 +92,7 @@ impl Usage {
 }
 
 impl Reservation {
-    fn get_size_bytes(&self) -> usize {
+    pub fn get_size_bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |reserved| reserved.size_bytes)
     }
 

@@ -29,9 +29,14 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
+    /// Returns the caller without a token at `address`.
+    pub fn from_address(address: IpAddr) -> Self {
+        Self::Anonymous(get_network(address))
+    }
+
     /// Returns the caller whose limits apply, or `None` for an admin.
     pub fn identify(auth: &Auth, address: IpAddr) -> Option<Self> {
-        let identify_network = || Self::Anonymous(get_network(address));
+        let identify_network = || Self::from_address(address);
         (!auth.is_admin()).then(|| auth.subject.clone().map_or_else(identify_network, Self::Subject))
     }
 }

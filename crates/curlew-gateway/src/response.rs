@@ -27,6 +27,16 @@ pub(crate) fn create_json_response(status: StatusCode, body: impl Into<Bytes>) -
     response
 }
 
+/// Returns the size of the value or the error in `result`, before it is encoded for a client.
+pub(crate) fn measure_result(result: &CallResult) -> usize {
+    result.as_ref().map_or_else(measure_error, |payload| payload.0.len())
+}
+
+pub(crate) fn measure_error(error: &CallError) -> usize {
+    let admin_bytes = error.admin_message.as_ref().map_or(0, |message| message.len());
+    error.message.len() + admin_bytes + error.data.as_ref().map_or(0, |data| data.0.len())
+}
+
 pub(crate) fn create_call_response(
     result: CallResult,
     cursor: Option<Cursor>,

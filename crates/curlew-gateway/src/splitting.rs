@@ -35,17 +35,19 @@ fn rewrite_messages(output: &mut Vec<u8>, start: usize) {
 
 fn write_parts(encoding: Encoding, mut payload: &[u8], output: &mut Vec<u8>) {
     let mut parts = Vec::new();
+    // The cuts are counted from the end, so that messages which differ only at their starts have equal parts, and
+    // share the memory of their outboxes.
     while !payload.is_empty() {
-        let mut length = payload.len().min(MAX_PART_BYTES);
+        let mut start = payload.len().saturating_sub(MAX_PART_BYTES);
         // A text message must be UTF-8 by itself, so no part starts with a continuation byte.
-        while encoding == Encoding::Json && payload.get(length).is_some_and(|byte| byte & 0xc0 == 0x80) {
-            length -= 1;
+        while encoding == Encoding::Json && payload[start] & 0xc0 == 0x80 {
+            start += 1;
         }
-        parts.extend(payload.split_off(..length));
+        parts.extend(payload.split_off(start..));
     }
     write_message(encoding, &ServerFrame::Parts { count: parts.len() as u32 }, output)
         .expect("the frame holds no payload");
-    for part in parts {
+    for part in parts.into_iter().rev() {
         write_message_header(encoding, part.len(), output);
         output.extend_from_slice(part);
     }

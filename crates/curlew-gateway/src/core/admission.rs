@@ -9,11 +9,11 @@ use curlew_protocol::link::LinkRequest;
 use curlew_types::{CallError, Cursor, RoomAddress, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::byte_queue::ByteQueue;
 use super::connection::{Connection, Phase};
 use super::history_queue::HistoryState;
 use super::login_state::PendingToken;
 use super::operation_queue::{Operation, OperationKind};
+use super::outbox_buffer::OutboxBuffer;
 use super::output::{ConnectionId, DisconnectReason};
 use super::requests::Requester;
 use super::rooms::Listener;
@@ -111,7 +111,7 @@ fn open_connection(
         has_open_record: false,
         reader: MessageReader::default(),
         input_reservation: Reservation::default(),
-        outbox: ByteQueue::default(),
+        outbox: OutboxBuffer::default(),
         needs_response_head: format == Format::EventStream,
         is_chunked: false,
         flush_state: FlushState::Idle,
@@ -120,7 +120,6 @@ fn open_connection(
         pending_token: None,
         suspension: None,
         deferred_messages: None,
-        queued_heartbeat_is_behind: None,
         needs_branch: false,
         call_count: 0,
         answered_at: Duration::ZERO,

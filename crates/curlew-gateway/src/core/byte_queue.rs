@@ -20,10 +20,6 @@ impl ByteQueue {
         self.bytes.capacity()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
     /// Lets `write` append to the queue, and returns the number of bytes that it added.
     pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> usize {
         let previous_length = self.bytes.len();

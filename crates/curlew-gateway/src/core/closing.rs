@@ -105,7 +105,7 @@ pub(super) fn remove_connection(shard: &mut ShardState, id: ConnectionId) {
         shard.flush_queue.end_loan(&mut connection.flush_state);
         shard.timers.remove(&(connection.timer_at, id));
         shard.config.connections.decrement();
-        shard.outbox_bytes -= connection.outbox.len();
+        connection.outbox.consume(&mut shard.output_pool, connection.outbox.len());
         shard.statistics.stalled_count -= usize::from(connection.stalled_since.is_some());
         shard.statistics.finish_delivery(id, false);
     }

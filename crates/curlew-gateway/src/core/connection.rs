@@ -6,10 +6,10 @@ use std::time::Duration;
 use curlew_protocol::frame::{ErrorBody, Features};
 use curlew_types::{CallError, Epoch, Position};
 
-use super::byte_queue::ByteQueue;
 use super::history_queue::HistoryState;
 use super::login_state::{DeferredMessages, PendingToken, Suspension};
 use super::operation_queue::{OperationKind, OperationQueue, RunningOperation};
+use super::outbox_buffer::OutboxBuffer;
 use super::rooms::Listener;
 use super::schedule::FlushState;
 use crate::input_pool::Reservation;
@@ -47,8 +47,8 @@ pub(super) struct Connection {
     pub reader: MessageReader,
     /// The share of the input pool that `reader` holds.
     pub input_reservation: Reservation,
-    /// Its own frames, and the rest of a partly written run of events.
-    pub outbox: ByteQueue,
+    /// Its own frames, and the events that must precede its later frames.
+    pub outbox: OutboxBuffer,
     /// Whether it is an event stream whose HTTP status is not yet decided.
     pub needs_response_head: bool,
     /// Whether it is an event stream whose body is chunked.
@@ -59,8 +59,6 @@ pub(super) struct Connection {
     pub pending_token: Option<Box<PendingToken>>,
     pub suspension: Option<Box<Suspension>>,
     pub deferred_messages: Option<Box<DeferredMessages>>,
-    /// The `behind` of the last heartbeat, while `outbox` may still hold it.
-    pub queued_heartbeat_is_behind: Option<bool>,
     /// Whether the branch has changed since its last heartbeat. A client builds an event's cursor from that branch.
     pub needs_branch: bool,
     pub call_count: u32,

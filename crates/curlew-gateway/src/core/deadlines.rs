@@ -7,7 +7,6 @@ use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
 use super::connection::{Connection, Phase};
 use super::output::ConnectionId;
 use super::shard::ShardState;
-use super::write_buffer::BATCH_BYTES;
 use crate::wire::Format;
 
 /// How long a stalled connection delays a drain.
@@ -45,13 +44,8 @@ pub(super) fn update_timer(shard: &mut ShardState, id: ConnectionId) {
 }
 
 pub(super) fn get_stall_deadline(shard: &ShardState, connection: &Connection) -> Option<Duration> {
-    let is_over_budget =
-        shard.outbox_bytes > shard.queue_limit_bytes && connection.outbox.len() > BATCH_BYTES;
-    let timeout = match () {
-        () if is_over_budget => Duration::ZERO,
-        () if shard.moves.is_draining() => shard.config.stall_timeout.min(DRAIN_STALL_TIMEOUT),
-        () => shard.config.stall_timeout,
-    };
+    let max_timeout = if shard.moves.is_draining() { DRAIN_STALL_TIMEOUT } else { Duration::MAX };
+    let timeout = shard.config.stall_timeout.min(max_timeout);
     Some(connection.stalled_since? + timeout)
 }
 

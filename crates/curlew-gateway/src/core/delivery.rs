@@ -15,6 +15,9 @@ use super::{closing, deadlines, history, listeners, operations, watch_frames};
 const SLICE_WRITE_COUNT: usize = 32;
 /// A write of a backlog is a whole batch, and costs as much as this many paced ones.
 const BACKLOG_WRITE_COST: usize = 4;
+/// Once the urgent writes of a flush have queued this much, the others wait for the next flush, so that a large event
+/// or result with many recipients does not stop the shard's input.
+const MAX_URGENT_BYTES: usize = 16 << 20;
 
 /// What became of a write of [`Core::flush`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +46,10 @@ pub(super) fn flush(
     shard.now = now;
     shard.flush_queue.release_coalesced(now);
     let (overflow_count, mut urgent_count) = (shard.flush_queue.count_overflow_writes(), 0);
-    while let Some(entry) = shard.flush_queue.pop_urgent() {
+    let start_bytes = shard.output_pool.appended_bytes;
+    while shard.output_pool.appended_bytes.wrapping_sub(start_bytes) < MAX_URGENT_BYTES
+        && let Some(entry) = shard.flush_queue.pop_urgent()
+    {
         let thread = if urgent_count < overflow_count { WriteThread::Overflow } else { WriteThread::Shard };
         flush_connection(shard, entry, thread, &mut write);
         urgent_count += 1;
@@ -158,24 +164,33 @@ fn flush_connection(
     });
     let connection = &mut shard.connections[id];
     let is_closing = connection.phase == Phase::Closing;
+    let is_drained = is_written && connection.outbox.is_empty();
     if is_lent {
         assert!(thread != WriteThread::Shard, "a write for the shard's thread was lent to another");
-        let priority = (is_closing || !is_written).then_some(Priority::Backlog);
+        let priority = (is_closing || !is_drained).then_some(Priority::Backlog);
         shard.flush_queue.lend_connection(&mut connection.flush_state, thread, priority);
-    } else if is_written {
+    } else if is_drained {
         connection.flush_state = kept_state.unwrap_or(FlushState::Idle);
         if is_closing {
             closing::finish_connection(shard, id, true);
         }
+    } else if is_written {
+        connection.flush_state = FlushState::Idle;
+        shard.flush_queue.push(shard.now, id, &mut connection.flush_state, Priority::Backlog);
     } else {
         connection.flush_state = FlushState::Blocked;
         shard.statistics.stalled_count += usize::from(connection.stalled_since.is_none());
         connection.stalled_since.get_or_insert(shard.now);
         deadlines::update_timer(shard, id);
     }
-    if is_written && !is_closing && kept_state.is_none() {
-        operations::advance_operations(shard, id);
-        listeners::continue_stream(shard, id, Priority::Backlog);
+    if !is_closing && kept_state.is_none() {
+        if is_drained {
+            operations::advance_operations(shard, id);
+            listeners::continue_stream(shard, id, Priority::Backlog);
+        } else if written_bytes > 0 {
+            listeners::queue_events_behind_frames(shard, id);
+            operations::advance_operations(shard, id);
+        }
     }
     if watch_frames::needs_watch_frames(shard, id) {
         shard.flush_queue.push(shard.now, id, &mut shard.connections[id].flush_state, Priority::Backlog);

@@ -9,8 +9,8 @@ use super::output::{LinkId, Output};
 use super::requests::Requester;
 use super::shard::ShardState;
 use super::{
-    access, closing, delivery, heartbeats, history, logins, operations, outbox, replies, request_failures,
-    revocations, stream, timeouts, watch_frames,
+    access, closing, delivery, heartbeats, history, logins, operations, outbox, output_eviction, replies,
+    request_failures, revocations, stream, timeouts, watch_frames,
 };
 
 /// How often the core checks its links, requests and buffers.
@@ -186,6 +186,7 @@ pub(super) fn handle_timeout(shard: &mut ShardState, now: Duration) {
         outbox::send_frame(shard, id, &frame);
     }
     timeouts::fire_timers(shard);
+    output_eviction::enforce_output_limit(shard);
     watch_frames::dispatch_watch_outputs(shard);
 }
 
@@ -195,6 +196,7 @@ pub(super) fn poll_timeout(shard: &ShardState) -> Duration {
     let times = [
         first_timer,
         check_time,
+        shard.output_pool.get_retry_time(),
         shard.flush_queue.get_next_time(shard.now),
         history::get_next_history_time(shard),
     ];

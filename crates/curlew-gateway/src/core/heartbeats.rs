@@ -3,12 +3,16 @@
 use curlew_protocol::frame::ServerFrame;
 use curlew_types::Cursor;
 
-use super::connection::Phase;
+use super::connection::{Connection, Phase};
 use super::output::ConnectionId;
 use super::schedule::FlushState;
 use super::shard::ShardState;
 use super::{deadlines, outbox};
 use crate::wire::Format;
+
+/// A client may ping without reading. Past this many unread rooms, a blocked connection is therefore taken to be owed
+/// an event right after its position, which needs no search.
+const MAX_SEARCHED_ROOM_COUNT: usize = 16;
 
 pub(super) fn send_heartbeat(shard: &mut ShardState, id: ConnectionId) {
     answer_ping(shard, id, None);
@@ -27,16 +31,11 @@ pub(super) fn answer_ping(shard: &mut ShardState, id: ConnectionId, ping_id: Opt
 /// Returns the heartbeat that the caller must queue for connection `id`, if that is open.
 fn create_heartbeat(shard: &mut ShardState, id: ConnectionId, ping_id: Option<u64>) -> Option<ServerFrame> {
     let connection = &shard.connections[id];
-    // The limit and the lag cost time in proportion to the rooms, and a client may ping without reading.
-    // A blocked socket's heartbeats therefore reuse those of the queued one.
-    let queued_is_behind =
-        connection.queued_heartbeat_is_behind.filter(|_| connection.flush_state == FlushState::Blocked);
-    let limit = match queued_is_behind {
-        Some(_) => shard
-            .stream
-            .get_frontier()
-            .map(|frontier| Cursor { position: connection.listener.position, ..frontier }),
-        None => shard.get_stream_limit(id),
+    // The limit costs time in proportion to the unread rooms, and matters only if there is none.
+    let limit = if connection.listener.has_unread() {
+        shard.stream.get_frontier()
+    } else {
+        shard.get_stream_limit(id)
     };
     let heartbeat_at = deadlines::get_next_heartbeat_time(shard);
     let connection = &mut shard.connections[id];
@@ -52,20 +51,32 @@ fn create_heartbeat(shard: &mut ShardState, id: ConnectionId, ping_id: Option<u6
         cursor.or_else(|| is_event_stream.then(|| shard.watches.confirm_stream_cursor(id, limit))?);
     connection.has_open_record &= !has_cursor;
     let time_ms = shard.upstream.get_cluster_time_ms(shard.now);
-    // A heartbeat overtakes the events that wait for a hot room's turn, a join or an access check.
-    let has_overdue_events = || {
-        let overdue_position = shard.upstream.get_overdue_position(shard.now);
-        shard.rooms.needs_history(&connection.listener)
-            || overdue_position.is_some_and(|end| shard.rooms.has_unread_through(&connection.listener, end))
-    };
-    let behind = !shard.upstream.is_stream_current(shard.now)
-        || shard.upstream.follows_pause(shard.now, shard.now.saturating_sub(shard.next_tick_at))
-        || queued_is_behind.unwrap_or_else(has_overdue_events);
     let seq = cursor.map(|cursor| cursor.position.seq);
-    connection.queued_heartbeat_is_behind = Some(behind);
     connection.needs_branch = false;
     let branch = limit.branch.filter(|branch| branch.is_random());
-    Some(ServerFrame::Heartbeat { seq, cursor, branch, time_ms, behind, ping_id })
+    Some(ServerFrame::Heartbeat { seq, cursor, branch, time_ms, behind: is_behind(shard, id), ping_id })
+}
+
+/// Returns whether connection `id` may lack an event or a result that is over a second old, even after it has read
+/// its outbox.
+fn is_behind(shard: &ShardState, id: ConnectionId) -> bool {
+    !shard.upstream.is_stream_current(shard.now)
+        || shard.upstream.follows_pause(shard.now, shard.now.saturating_sub(shard.next_tick_at))
+        // It has lost its rooms and watches, and hears of that only after its last reply.
+        || shard.connections[id].is_revoked
+        || shard.watches.has_overdue_frames(shard.now, id)
+        || has_overdue_events(shard, &shard.connections[id])
+}
+
+/// A heartbeat overtakes the events that wait for the socket, the output pool, a hot room's turn, a join or an access
+/// check.
+fn has_overdue_events(shard: &ShardState, Connection { listener, flush_state, .. }: &Connection) -> bool {
+    let overdue_position = shard.upstream.get_overdue_position(shard.now);
+    if *flush_state == FlushState::Blocked && listener.get_unread().len() > MAX_SEARCHED_ROOM_COUNT {
+        return overdue_position.is_some_and(|end| listener.position < end);
+    }
+    shard.rooms.needs_history(listener)
+        || overdue_position.is_some_and(|end| shard.rooms.has_unread_through(listener, end))
 }
 
 /// Names a new branch ahead of the next events of connection `id`, in the same write. An election therefore
@@ -78,7 +89,7 @@ pub(super) fn queue_new_branch(shard: &mut ShardState, id: ConnectionId) {
     {
         let connection = &mut shard.connections[id];
         let format = connection.format;
-        shard.outbox_bytes += connection.outbox.append(|bytes| format.encode_frame(&heartbeat, bytes));
+        connection.outbox.append(&mut shard.output_pool, |bytes| format.encode_frame(&heartbeat, bytes));
     }
 }
 

@@ -75,6 +75,10 @@ pub(super) fn handle_history_page(
     }
     let Some(limit) = shard.get_stream_limit(connection_id) else { return };
     access::drop_withheld_events(shard, connection_id, &mut events);
+    // The retry reads the page again.
+    if !shard.request_output_capacity(connection_id, data_bytes) {
+        return;
+    }
     heartbeats::queue_new_branch(shard, connection_id);
     for gap in gaps {
         let gap_rooms = shard.rooms.find_listener_gap_rooms(&shard.connections[connection_id].listener, gap);
@@ -95,6 +99,7 @@ pub(super) fn handle_history_page(
         event_count = format.encode_events(events, limit, MAX_PAGE_FRAME_BYTES, classify_end, bytes);
     });
     let connection = &mut shard.connections[connection_id];
+    connection.outbox.mark_events();
     connection.listener.position = end;
     if let Some(last_index) = event_count.checked_sub(1) {
         connection.has_open_record = classify_end(last_index) == RunEnd::InsideRecord;

@@ -13,6 +13,9 @@ use super::write_buffer::BATCH_BYTES;
 use super::{closing, heartbeats, outbox};
 use crate::wire::{Format, RunEnd};
 
+/// Events that wait behind other frames get as many bytes as those have, up to this size.
+const MAX_TURN_BYTES: usize = 1 << 20;
+
 /// Ends each refused membership of connection `id` whose events through its hold have been written.
 pub(super) fn end_refused_memberships(shard: &mut ShardState, id: ConnectionId) {
     let Some(frontier) = shard.stream.get_frontier() else { return };
@@ -49,25 +52,86 @@ pub(super) fn end_refused_memberships(shard: &mut ShardState, id: ConnectionId) 
     continue_stream(shard, id, Priority::Urgent);
 }
 
-/// Appends one batch of the events that connection `id` is owed to its outbox.
-pub(super) fn queue_buffered_events(shard: &mut ShardState, id: ConnectionId) {
-    let (mut output, stalled_since) = (Vec::new(), shard.connections[id].stalled_since);
-    write_through(shard, id, shard.get_stream_limit(id), &mut |_, bytes| {
-        output.extend_from_slice(bytes);
-        bytes.len()
-    });
-    // The socket has accepted none of it, so its stall continues.
-    let connection = &mut shard.connections[id];
-    connection.stalled_since = stalled_since;
-    shard.statistics.stalled_count += usize::from(stalled_since.is_some());
-    shard.statistics.counts.written_bytes -= output.len() as u64;
-    // `output` may start inside a frame, and its messages are split already.
-    shard.outbox_bytes += connection.outbox.append(|bytes| bytes.extend_from_slice(&output));
-    shard.flush_queue.push(shard.now, id, &mut connection.flush_state, Priority::Urgent);
+/// Returns `limit` if the room buffers have events of connection `id` before it, and encodes those.
+fn prepare_buffered_events(
+    shard: &mut ShardState,
+    id: ConnectionId,
+    limit: Option<Cursor>,
+) -> Option<Position> {
+    let Connection { listener, format, .. } = &shard.connections[id];
+    let limit = limit.filter(|limit| {
+        listener.has_unread() && listener.position < limit.position && !shard.rooms.needs_history(listener)
+    })?;
+    shard.rooms.encode_unread_rooms(listener, *format, limit);
+    Some(limit.position)
 }
 
-/// Makes one write with the outbox of connection `id` and its events up to `limit`. Returns whether the
-/// socket took all of it.
+/// Appends one batch of the events of connection `id` through `limit` to the write buffer.
+fn assemble_events(shard: &mut ShardState, id: ConnectionId, limit: Position) {
+    let connection = &shard.connections[id];
+    shard.write_buffer.append_events(connection, &shard.rooms, limit, |size_bytes| {
+        shard.output_pool.request_capacity(shard.now, id, connection.outbox.len(), size_bytes)
+    });
+}
+
+/// Moves the listener of connection `id` past the runs that start in the first `taken_bytes` of the write buffer, and
+/// queues the rest of the last one.
+fn advance_listener(shard: &mut ShardState, id: ConnectionId, limit: Position, taken_bytes: usize) {
+    let Connection { listener, outbox, has_open_record, .. } = &mut shard.connections[id];
+    if let Some((position, end, rest)) = shard.write_buffer.find_last_started(taken_bytes) {
+        (listener.position, *has_open_record) = (position, end == RunEnd::InsideRecord);
+        if !rest.is_empty() {
+            outbox.append(&mut shard.output_pool, |bytes| bytes.extend_from_slice(rest));
+            outbox.mark_events();
+        }
+    }
+    if taken_bytes == shard.write_buffer.as_slice().len() && shard.write_buffer.is_complete() {
+        listener.position = limit;
+    }
+}
+
+/// Appends one batch of the events that connection `id` is owed to its outbox, and returns its size.
+pub(super) fn queue_buffered_events(shard: &mut ShardState, id: ConnectionId) -> usize {
+    heartbeats::queue_new_branch(shard, id);
+    let Some(limit) = prepare_buffered_events(shard, id, shard.get_stream_limit(id)) else { return 0 };
+    shard.write_buffer.clear();
+    assemble_events(shard, id, limit);
+    let size_bytes = shard.write_buffer.as_slice().len();
+    if size_bytes == 0 || !shard.request_output_capacity(id, size_bytes) {
+        return 0;
+    }
+    let connection = &mut shard.connections[id];
+    // The batch's messages are split already.
+    connection
+        .outbox
+        .append(&mut shard.output_pool, |bytes| bytes.extend_from_slice(shard.write_buffer.as_slice()));
+    connection.outbox.mark_events();
+    shard.flush_queue.push(shard.now, id, &mut connection.flush_state, Priority::Backlog);
+    advance_listener(shard, id, limit, size_bytes);
+    shard.rooms.park_memberships(&mut shard.connections[id].listener);
+    size_bytes
+}
+
+/// Gives the events of connection `id` their turn behind the other frames in its outbox, once its previous events are
+/// written. Replies that keep the outbox from emptying would otherwise overtake them without end.
+pub(super) fn queue_events_behind_frames(shard: &mut ShardState, id: ConnectionId) {
+    let Connection { outbox, listener, .. } = &shard.connections[id];
+    if outbox.is_empty() || outbox.has_events() {
+        return;
+    }
+    if shard.rooms.needs_history(listener) {
+        return schedule_unread_events(shard, id, Priority::Backlog);
+    }
+    let mut remaining_bytes = outbox.len().min(MAX_TURN_BYTES);
+    while remaining_bytes > 0
+        && let queued_bytes @ 1.. = queue_buffered_events(shard, id)
+    {
+        remaining_bytes = remaining_bytes.saturating_sub(queued_bytes);
+    }
+}
+
+/// Makes one write with the start of the outbox of connection `id`, and with its events up to `limit` if they fit.
+/// Returns whether the socket took all of that write.
 pub(super) fn write_through(
     shard: &mut ShardState,
     id: ConnectionId,
@@ -75,47 +139,32 @@ pub(super) fn write_through(
     write: &mut impl FnMut(ConnectionId, &[u8]) -> usize,
 ) -> bool {
     heartbeats::queue_new_branch(shard, id);
-    let connection = &mut shard.connections[id];
-    let (listener, outbox, format) = (&mut connection.listener, &mut connection.outbox, connection.format);
-    let event_limit = limit.filter(|limit| {
-        listener.has_unread()
-            && listener.position < limit.position
-            && outbox.len() < BATCH_BYTES
-            && !shard.rooms.needs_history(listener)
-    });
-    let bytes = match event_limit {
-        Some(limit) => {
-            shard.rooms.encode_unread_rooms(listener, format, limit);
-            shard.write_buffer.fill(connection, &shard.rooms, limit.position);
-            shard.write_buffer.as_slice()
+    let limit = limit.filter(|_| shard.connections[id].outbox.len() < BATCH_BYTES);
+    let event_limit = prepare_buffered_events(shard, id, limit);
+    let outbox = &shard.connections[id].outbox;
+    let bytes = if let Some(bytes) = outbox.as_slice().filter(|_| event_limit.is_none()) {
+        bytes
+    } else {
+        shard.write_buffer.clear();
+        shard.write_buffer.append_outbox(outbox, &shard.output_pool);
+        if let Some(limit) = event_limit {
+            assemble_events(shard, id, limit);
         }
-        None => outbox.as_slice(),
+        shard.write_buffer.as_slice()
     };
     let written_bytes = if bytes.is_empty() { 0 } else { write(id, bytes) };
     let is_written = written_bytes == bytes.len();
+    let connection = &mut shard.connections[id];
     if written_bytes > 0 || is_written {
         shard.statistics.stalled_count -= usize::from(connection.stalled_since.take().is_some());
     }
     shard.statistics.counts.written_bytes += written_bytes as u64;
     shard.statistics.finish_delivery(id, written_bytes > 0);
-    let (listener, outbox) = (&mut connection.listener, &mut connection.outbox);
-    let consumed_bytes = written_bytes.min(outbox.len());
-    outbox.consume(consumed_bytes);
-    shard.outbox_bytes -= consumed_bytes;
-    connection.queued_heartbeat_is_behind.take_if(|_| outbox.is_empty());
+    connection.outbox.consume(&mut shard.output_pool, written_bytes.min(connection.outbox.len()));
     if let Some(limit) = event_limit {
-        if let Some((position, end, rest)) = shard.write_buffer.find_last_started(written_bytes) {
-            listener.position = position;
-            connection.has_open_record = end == RunEnd::InsideRecord;
-            if !rest.is_empty() {
-                shard.outbox_bytes += outbox.append(|bytes| bytes.extend_from_slice(rest));
-            }
-        }
-        if is_written && shard.write_buffer.is_complete() {
-            listener.position = limit.position;
-        }
+        advance_listener(shard, id, limit, written_bytes);
     }
-    shard.rooms.park_memberships(listener);
+    shard.rooms.park_memberships(&mut shard.connections[id].listener);
     is_written
 }
 
@@ -129,9 +178,17 @@ pub(super) fn continue_stream(shard: &mut ShardState, id: ConnectionId, priority
         return;
     }
     // The flush that ends the block continues the stream.
-    if connection.flush_state == FlushState::Blocked {
+    if connection.flush_state != FlushState::Blocked {
+        schedule_unread_events(shard, id, priority);
+    }
+}
+
+fn schedule_unread_events(shard: &mut ShardState, id: ConnectionId, priority: Priority) {
+    // The flush that retries a waiter continues the stream.
+    if shard.output_pool.is_waiting(id) {
         return;
     }
+    let connection = &mut shard.connections[id];
     let position = connection.listener.position;
     let is_held = |membership| shard.grants.get_hold(&[membership]).is_some_and(|hold| hold <= position);
     if shard.grants.has_holds() && connection.listener.has_held_membership(is_held) {
@@ -144,8 +201,8 @@ pub(super) fn continue_stream(shard: &mut ShardState, id: ConnectionId, priority
     }
     if !shard.rooms.needs_history(&connection.listener) {
         shard.flush_queue.push(shard.now, id, &mut connection.flush_state, priority);
-    } else if connection.history_state == HistoryState::Idle && connection.outbox.is_empty() {
-        // Otherwise the flush that empties the outbox gets here, so a stalled listener reads no pages.
+    } else if connection.history_state == HistoryState::Idle && !connection.outbox.has_events() {
+        // Otherwise the flush that writes the previous events gets here, so a stalled listener reads no pages.
         connection.history_state = HistoryState::Queued;
         shard.history.push(id);
     }

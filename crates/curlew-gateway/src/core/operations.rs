@@ -261,7 +261,7 @@ fn handle_authorized_part(shard: &mut ShardState, id: ConnectionId, part: Author
 /// Finishes the running operation, unless it must wait for the node or for the stream.
 fn try_finish_operation(shard: &mut ShardState, id: ConnectionId) -> bool {
     let Some(limit) = shard.get_stream_limit(id) else { return false };
-    let Connection { listener, operations, .. } = &mut shard.connections[id];
+    let Connection { listener, operations, outbox, .. } = &mut shard.connections[id];
     let running = operations.as_ref().and_then(|queue| queue.running.as_ref());
     let Some(running) = running.filter(|running| running.request_id.is_none()) else { return false };
     if running.must_reach_hold() && listener.get_room_count() > 0 {
@@ -275,6 +275,11 @@ fn try_finish_operation(shard: &mut ShardState, id: ConnectionId) -> bool {
     }
     if !running.rooms.iter().all(|&key| shard.rooms.is_confirmed(key)) {
         shard.stream.add_position_waiter(Position::end_of(Seq(0)), id);
+        return false;
+    }
+    if let Some(Authorization { query_result: Some(Ok(result)), .. }) = &running.authorization
+        && !shard.output_pool.request_capacity(shard.now, id, outbox.len(), result.0.len())
+    {
         return false;
     }
     let last_version = running.after.expect("the operation is authorized");

@@ -100,7 +100,7 @@ pub(super) fn append_output(
     }
     let splits_messages = connection.features.progress;
     let is_chunk = connection.is_chunked && !connection.needs_response_head;
-    shard.outbox_bytes += connection.outbox.append(|bytes| {
+    connection.outbox.append(&mut shard.output_pool, |bytes| {
         let start = bytes.len();
         write(bytes);
         if splits_messages {

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
-use curlew_types::{CallError, Epoch, ErrorOutcome};
+use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
+use curlew_types::{CallError, CallResult, Cursor, Epoch, ErrorOutcome, SystemCode};
 use rand::Rng;
 
 use super::calls::{Answer, CallSource, HttpCallOptions};
-use super::output::{ConnectionId, Output};
+use super::output::{ConnectionId, DisconnectReason, Output};
+use super::output_pool::MAX_SMALL_MESSAGE_BYTES;
 use super::shard::ShardState;
 use super::{closing, outbox};
 use crate::rate_limits::add_retry_hint;
+use crate::response::measure_result;
 
 /// A call that follows an answer on its connection this closely was probably waiting for it.
 const SEQUENTIAL_GAP: Duration = Duration::from_millis(2);
@@ -86,11 +89,46 @@ pub(super) fn deliver_answers(shard: &mut ShardState) {
         if let Some(connection) = shard.connections.get_mut(connection_id) {
             connection.call_count -= 1;
             connection.answered_at = shard.now;
-            outbox::send_reply(shard, connection_id, frame_id, result, cursor);
+            send_reply_within_limits(shard, (connection_id, frame_id), result, cursor, is_query);
             if let Some(cursor) = cursor.filter(|_| !is_query) {
-                shard.watches.record_reply(connection_id, cursor.position.seq);
+                shard.watches.record_reply(shard.now, connection_id, cursor.position.seq);
             }
             closing::close_if_drained(shard, connection_id);
         }
     }
+}
+
+/// Queues a reply unless its outbox or the output pool is full. A query is then refused. A mutation has run, so its
+/// connection is closed instead, and its client asks again for the stored outcome.
+fn send_reply_within_limits(
+    shard: &mut ShardState,
+    (id, frame_id): (ConnectionId, u64),
+    result: CallResult,
+    cursor: Option<Cursor>,
+    is_query: bool,
+) {
+    let size_bytes = measure_result(&result);
+    if size_bytes > MAX_SMALL_MESSAGE_BYTES {
+        if shard.connections[id].outbox.len() > MAX_UNREAD_REPLY_BYTES {
+            return closing::disconnect(shard, id, DisconnectReason::SlowConsumer);
+        }
+        let has_capacity = shard.request_output_capacity(id, size_bytes);
+        if !has_capacity && is_query {
+            let message = format!(
+                "the gateway's memory for unread output has no capacity for the result of {size_bytes} bytes; retry"
+            );
+            return outbox::send_reply(
+                shard,
+                id,
+                frame_id,
+                Err(CallError::system(SystemCode::Overloaded, message)),
+                None,
+            );
+        }
+        // A mutation's result may also use the part of the pool that a query must leave free.
+        if shard.output_pool.get_size_bytes() + size_bytes > shard.output_pool.get_limit_bytes() {
+            return closing::disconnect(shard, id, DisconnectReason::Overloaded);
+        }
+    }
+    outbox::send_reply(shard, id, frame_id, result, cursor);
 }

@@ -13,7 +13,7 @@ use super::output::ConnectionId;
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(CALL_TIMEOUT_MS + 1_000);
 /// What a request counts against the limit, apart from its arguments and rooms. It also stands for
 /// the caller's socket and the node's state, so that small requests are bounded too.
-pub(super) const REQUEST_OVERHEAD_BYTES: usize = 2048;
+pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 2048;
 
 /// Who awaits a request's answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -139,14 +139,15 @@ impl RoomBuffer {
     }
 
     /// Appends the frames of one run of the encoded events in `indexes`, and returns the end of that run.
-    /// `classify_end` gets that end.
+    /// `classify_end` gets that end. It appends nothing unless the size of the run `is_admitted`.
     pub fn append_run(
         &self,
         format: Format,
         indexes: Range<usize>,
+        is_admitted: impl FnOnce(usize) -> bool,
         classify_end: impl FnOnce(usize) -> RunEnd,
         output: &mut Vec<u8>,
-    ) -> usize {
+    ) -> Option<usize> {
         let items = &self.encodings[self.find_encoding(format).expect("the events are encoded")];
         let (start, end) = (indexes.start, items.find_run_end(indexes));
         let run = EncodedRun {
@@ -155,7 +156,7 @@ impl RoomBuffer {
             items: &items.bytes.as_slice()[items.get_start(start)..items.get_start(end)],
             end: classify_end(end),
         };
-        format.append_run(run, output);
-        end
+        is_admitted(run.items.len()).then(|| format.append_run(run, output))?;
+        Some(end)
     }
 }

@@ -19,6 +19,7 @@ use super::input_coalescing::InputCoalescing;
 use super::login_state::Logins;
 use super::moves::{MoveContext, Moves};
 use super::output::{ConnectionId, DisconnectReason, OutputQueue};
+use super::output_pool::OutputPool;
 use super::presence::PresenceReporter;
 use super::request_windows::RequestWindows;
 use super::requests::{RequestTable, Requester};
@@ -70,7 +71,7 @@ pub(super) struct ShardState {
     pub flush_queue: FlushQueue,
     pub history: HistoryQueue,
     pub write_buffer: WriteBuffer,
-    pub outbox_bytes: usize,
+    pub output_pool: OutputPool,
     pub input_pool: InputPool,
     pub room_pool: InputPool,
     pub statistics: Statistics,
@@ -107,7 +108,7 @@ impl ShardState {
             flush_queue: FlushQueue::new(&config),
             history: HistoryQueue::new(config.history_bytes_per_s / shard_count as u64),
             write_buffer: WriteBuffer::default(),
-            outbox_bytes: 0,
+            output_pool: OutputPool::new(&config),
             input_pool: InputPool::new(config.queue_bytes / shard_count),
             room_pool: InputPool::new(config.room_pool_bytes / shard_count),
             statistics: Statistics::default(),
@@ -126,6 +127,12 @@ impl ShardState {
             position: hold.map_or(frontier.position, |hold| hold.min(frontier.position)),
             ..frontier
         })
+    }
+
+    /// Returns whether a message of `size_bytes` may enter the outbox of connection `id`. If not, the connection is
+    /// flushed again after a delay.
+    pub fn request_output_capacity(&mut self, id: ConnectionId, size_bytes: usize) -> bool {
+        self.output_pool.request_capacity(self.now, id, self.connections[id].outbox.len(), size_bytes)
     }
 
     pub fn count_request(&self, id: ConnectionId, class: RequestClass) -> Result<(), CallError> {

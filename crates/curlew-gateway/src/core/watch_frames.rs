@@ -13,7 +13,6 @@ use super::output::{ConnectionId, DisconnectReason};
 use super::schedule::Priority;
 use super::shard::ShardState;
 use super::watches::{Recipient, WatchOutput, WatchedQuery, Watcher};
-use super::write_buffer::BATCH_BYTES;
 use super::{admission, closing, outbox};
 use crate::rate_limits::{Caller, RequestClass, add_retry_hint};
 use crate::sse;
@@ -148,25 +147,24 @@ fn report_ended_watch(
 }
 
 /// Appends the newest results to the outbox of connection `id`, which is about to be written to. It gets none
-/// while earlier output waits for its socket, or while its token is expired.
+/// while its previous ones wait for its socket, or while its token is expired. Later replies cannot overtake them.
 pub(super) fn queue_watch_frames(shard: &mut ShardState, id: ConnectionId) {
     let connection = &shard.connections[id];
-    if !needs_watch_frames(shard, id)
-        || connection.stalled_since.is_some()
-        || connection.outbox.len() > BATCH_BYTES
-    {
+    if !needs_watch_frames(shard, id) || connection.outbox.has_watch_frames() {
         return;
     }
     let recipient = Recipient {
         encoding: connection.format.get_encoding(),
         is_admin: connection.identity.auth.is_admin(),
     };
-    let frames =
-        shard.watches.take_frames(shard.now, id, recipient, shard.outbox_bytes < shard.queue_limit_bytes / 2);
+    let frames = shard.watches.take_frames(shard.now, id, recipient, |size_bytes| {
+        shard.output_pool.request_capacity(shard.now, id, connection.outbox.len(), size_bytes)
+    });
     // A watch that has just ended is not valid at the frames' `seq`, so its notice precedes them.
     dispatch_watch_outputs(shard);
     if !frames.is_empty() {
         outbox::append_frames(shard, id, Priority::Paced, false, |bytes| bytes.extend_from_slice(&frames));
+        shard.connections[id].outbox.mark_watch_frames();
     }
 }
 

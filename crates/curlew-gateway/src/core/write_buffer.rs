@@ -7,6 +7,8 @@ use std::ops::Range;
 use curlew_types::Position;
 
 use super::connection::Connection;
+use super::outbox_buffer::OutboxBuffer;
+use super::output_pool::{MAX_SMALL_MESSAGE_BYTES, OutputPool};
 use super::rooms::{RoomKey, RoomTable};
 use crate::splitting::split_large_messages;
 use crate::sse;
@@ -14,6 +16,8 @@ use crate::wire::RunEnd;
 
 /// A batch ends at the first run that takes it past this size.
 pub(super) const BATCH_BYTES: usize = 64 << 10;
+/// How much of a larger outbox one write takes.
+const OUTBOX_WRITE_BYTES: usize = 2 * BATCH_BYTES;
 
 /// The frames of consecutive events of one room.
 struct Run {
@@ -38,14 +42,27 @@ impl WriteBuffer {
         &self.bytes
     }
 
-    /// Fills the batch with the outbox of `connection` and its encoded events up to `limit`. It changes
-    /// nothing else, so that the part which the socket refuses costs no memory.
-    pub fn fill(&mut self, connection: &Connection, rooms: &RoomTable, limit: Position) {
-        let &Connection { ref outbox, ref listener, format, features, is_chunked, .. } = connection;
+    pub fn clear(&mut self) {
         self.bytes.clear();
         self.runs.clear();
         self.heads.clear();
-        self.bytes.extend_from_slice(outbox.as_slice());
+    }
+
+    /// Appends `outbox`, or its start if it is larger than a write.
+    pub fn append_outbox(&mut self, outbox: &OutboxBuffer, pool: &OutputPool) {
+        outbox.copy_prefix(pool, OUTBOX_WRITE_BYTES, &mut self.bytes);
+    }
+
+    /// Appends the encoded events of `connection` up to `limit`. It changes nothing else, so that the part which the
+    /// socket refuses costs no memory. It stops before a large run unless the outbox `has_capacity` for its size.
+    pub fn append_events(
+        &mut self,
+        connection: &Connection,
+        rooms: &RoomTable,
+        limit: Position,
+        mut has_capacity: impl FnMut(usize) -> bool,
+    ) {
+        let &Connection { ref listener, format, features, is_chunked, .. } = connection;
         for room in rooms.iterate_buffered_rooms(listener) {
             let buffer = rooms.get_buffer(room);
             let index = buffer.count_through(listener.position);
@@ -54,7 +71,7 @@ impl WriteBuffer {
             }
         }
         while self.bytes.len() < BATCH_BYTES
-            && let Some(Reverse((_, room, index))) = self.heads.pop()
+            && let Some(head @ Reverse((_, room, index))) = self.heads.pop()
         {
             let buffer = rooms.get_buffer(room);
             let run_limit = self.heads.peek().map_or(limit, |Reverse((position, ..))| *position);
@@ -66,7 +83,12 @@ impl WriteBuffer {
                 end = RunEnd::classify(features.record_ends, buffer.get_position(end_index - 1), next);
                 end
             };
-            let end_index = buffer.append_run(format, indexes, classify_end, &mut self.bytes);
+            let is_admitted = |size_bytes| size_bytes <= MAX_SMALL_MESSAGE_BYTES || has_capacity(size_bytes);
+            let Some(end_index) =
+                buffer.append_run(format, indexes, is_admitted, classify_end, &mut self.bytes)
+            else {
+                return self.heads.push(head);
+            };
             if features.progress {
                 split_large_messages(&mut self.bytes, start);
             } else if is_chunked {

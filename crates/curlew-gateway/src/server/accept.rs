@@ -10,14 +10,15 @@ use std::time::{Duration, Instant};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout_at};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
 use super::accept_queue::{AcceptQueue, SAMPLE_INTERVAL};
+use super::http_head::HeadMeter;
 use super::http_stream::{HttpStream, set_socket_options};
 use super::input_age::InputAge;
 use super::lifecycle::{LINGER_TIMEOUT, Lifecycle, close_gracefully};
@@ -33,6 +34,14 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The size of a request's line and headers.
 const MAX_HEAD_BYTES: usize = 128 << 10;
 
+/// The connections that may be open at once.
+#[derive(Clone, Copy)]
+pub(super) struct ConnectionLimits {
+    pub total_count: usize,
+    /// Those that no shard has taken, whose buffers are much larger.
+    pub http_count: usize,
+}
+
 async fn wait_for_stop(lifecycle: &mut watch::Receiver<Lifecycle>) -> Instant {
     match lifecycle.wait_for(|state| matches!(state, Lifecycle::Stopping { .. })).await.as_deref() {
         Ok(&Lifecycle::Stopping { deadline }) => deadline,
@@ -44,7 +53,7 @@ pub(super) async fn serve(
     listener: TcpListener,
     handshaker: Option<Arc<Handshaker>>,
     router: Arc<Router>,
-    max_connection_count: usize,
+    ConnectionLimits { total_count: max_connection_count, http_count: max_http_count }: ConnectionLimits,
     mut lifecycle: watch::Receiver<Lifecycle>,
 ) {
     let permits = Arc::new(Semaphore::new(max_connection_count.min(Semaphore::MAX_PERMITS)));
@@ -60,18 +69,22 @@ pub(super) async fn serve(
     let deadline = loop {
         queue.sample_length(&listener);
         let (stream, address, permit) = tokio::select! {
-            accepted = accept_connection(&listener, &permits, descriptors) => accepted,
+            accepted = accept_connection(&listener, &permits, descriptors), if tasks.len() < max_http_count => accepted,
             Some(_) = tasks.join_next() => continue,
             _ = queue_checks.tick() => continue,
             deadline = wait_for_stop(&mut lifecycle) => break deadline,
         };
         accepted_count = accepted_count.wrapping_add(1);
+        while tasks.try_join_next().is_some() {}
+        let is_spare =
+            permits.available_permits() < spare_permit_count || !lasting_descriptors.contains(&stream);
         let client = Client {
             shard_index: accepted_count,
             address,
             opened_after: queue.record_accept(),
-            is_spare: permits.available_permits() < spare_permit_count
-                || !lasting_descriptors.contains(&stream),
+            is_spare,
+            // Idle connections then leave a quarter of the limit to new clients.
+            is_short_lived: is_spare || tasks.len() >= max_http_count / 4 * 3,
         };
         let (router, mut lifecycle) = (router.clone(), lifecycle.clone());
         match handshaker.clone() {
@@ -155,11 +168,14 @@ async fn serve_connection(
     let (router, handover_sender, stream_lifecycle) = (&*router, &handover_sender, &lifecycle.clone());
     let is_response_endless = &AtomicBool::new(false);
     let input_age = &Arc::new(InputAge::new(client.opened_after, router.max_transfer_gap));
-    let stream = HttpStream::new(stream, router.stall_timeout, is_response_endless, input_age);
+    let head_meter = &HeadMeter::new(router.get_input_pool(), client.address);
+    let stream = HttpStream::new(stream, router.stall_timeout, is_response_endless, input_age, head_meter);
     let service = service_fn(move |request| {
         Box::pin(async move {
+            head_meter.set_in_request(true);
             match router.route(request, client, input_age).await {
                 Routed::Response(response) => {
+                    head_meter.set_in_request(false);
                     is_response_endless.store(is_followed_log(&response), Ordering::Relaxed);
                     Ok::<_, Infallible>(create_response_body(response, stream_lifecycle))
                 }
@@ -172,8 +188,8 @@ async fn serve_connection(
     });
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(if client.is_spare { LINGER_TIMEOUT } else { router.read_timeout })
-        .keep_alive(!client.is_spare)
+        .header_read_timeout(if client.is_short_lived { LINGER_TIMEOUT } else { router.read_timeout })
+        .keep_alive(!client.is_short_lived)
         .half_close(true)
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service);
@@ -189,7 +205,7 @@ async fn serve_connection(
         }
     };
     let parts = connection.into_parts();
-    let (is_stalled, stream) = (parts.io.inner().is_stalled(), parts.io.into_inner().inner);
+    let (is_stalled, mut stream) = (parts.io.inner().is_stalled(), parts.io.into_inner().inner);
     if is_stalled {
         // A reset also frees the kernel's buffer.
         drop(stream.into_socket().map(ClientSocket::reset));
@@ -199,6 +215,10 @@ async fn serve_connection(
             router.get_mailbox(client).push(ShardMessage::Connection(connection));
         }
     } else {
+        drop(parts.read_buf);
+        if let Some(response) = head_meter.take_refusal() {
+            drop(timeout(LINGER_TIMEOUT, stream.write_all(&response)).await);
+        }
         close_gracefully(stream).await;
     }
 }

@@ -17,7 +17,7 @@ use crate::validation::{check_limit, create_malformed_error};
 const MIN_BODY_BYTES_PER_S: u32 = 4 << 10;
 
 pub(super) struct BodyReader {
-    pool: InputPool,
+    pub pool: InputPool,
     timeout: Duration,
 }
 
@@ -39,19 +39,29 @@ impl AsRef<[u8]> for ReservedBody {
     }
 }
 
-/// Counts the body of a call's `response` against `pool`. The error is `outcome_unknown`, because the call has run.
-pub(super) fn reserve_response(
+/// Counts `size_bytes` of a call's response against `pool`. The error is `outcome_unknown`, because the call has run.
+pub(super) fn reserve_response_bytes(
     pool: &InputPool,
-    response: Response<Bytes>,
+    size_bytes: usize,
     caller: Option<Caller>,
-) -> Result<Response<Bytes>, CallError> {
-    let (mut reservation, size_bytes) = (Reservation::default(), response.body().len());
+) -> Result<Reservation, CallError> {
+    let mut reservation = Reservation::default();
     if !pool.resize(&mut reservation, size_bytes, || caller) {
         let message = format!(
             "the call has run, but its response of {size_bytes} bytes exceeds the caller's share of the memory for unread responses"
         );
         return Err(CallError::system(SystemCode::OutcomeUnknown, message));
     }
+    Ok(reservation)
+}
+
+/// Counts the body of a call's `response` against `pool`.
+pub(super) fn reserve_response(
+    pool: &InputPool,
+    response: Response<Bytes>,
+    caller: Option<Caller>,
+) -> Result<Response<Bytes>, CallError> {
+    let reservation = reserve_response_bytes(pool, response.body().len(), caller)?;
     Ok(response.map(|bytes| Bytes::from_owner(ReservedBody { bytes, _reservation: reservation })))
 }
 
@@ -89,13 +99,13 @@ impl BodyReader {
                 frame.map_err(|error| create_malformed_error(format!("cannot read the body: {error}")))?;
             let Some(data) = frame.data_ref() else { continue };
             check_size(body.bytes.len() + data.len())?;
-            body.bytes.extend_from_slice(data);
             let allowance = Duration::from_secs(data.len() as u64) / MIN_BODY_BYTES_PER_S;
             deadline = (deadline + allowance).min(Instant::now() + self.timeout);
-            if !self.pool.resize(&mut body.reservation, body.bytes.len(), || caller.clone()) {
+            if !self.pool.resize(&mut body.reservation, body.bytes.len() + data.len(), || caller.clone()) {
                 let message = "too many large requests are in progress; retry";
                 return Err(CallError::system(SystemCode::Overloaded, message));
             }
+            body.bytes.extend_from_slice(data);
         }
         *is_consumed = true;
         Ok(body)

@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use super::http_head::{HeadMeter, MAX_READ_BYTES};
 use super::input_age::InputAge;
 
 /// Sets the options of an accepted socket.
@@ -34,6 +35,7 @@ pub(super) struct HttpStream<'a, Stream> {
     /// Any other response is also written to a client that has closed its sending half.
     is_response_endless: &'a AtomicBool,
     input_age: &'a InputAge,
+    head_meter: &'a HeadMeter,
 }
 
 impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
@@ -42,8 +44,9 @@ impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
         stall_timeout: Duration,
         is_response_endless: &'a AtomicBool,
         input_age: &'a InputAge,
+        head_meter: &'a HeadMeter,
     ) -> Self {
-        Self { inner, stall_timeout, stall_timer: None, is_response_endless, input_age }
+        Self { inner, stall_timeout, stall_timer: None, is_response_endless, input_age, head_meter }
     }
 
     /// Returns whether the last write was blocked.
@@ -73,7 +76,16 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for HttpStream<'_, Stream> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_read(context, buffer).map_ok(|()| self.input_age.record_transfer())
+        if !self.head_meter.reserve_read() {
+            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+        }
+        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(buffer.remaining().min(MAX_READ_BYTES)));
+        ready!(Pin::new(&mut self.inner).poll_read(context, &mut part))?;
+        let byte_count = part.filled().len();
+        buffer.advance(byte_count);
+        self.head_meter.record_read(byte_count);
+        self.input_age.record_transfer();
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -1,23 +1,30 @@
 //! Carries messages from other threads to a shard.
 //!
-//! The senders bound it: a link's events by its window, its other responses by the shard's pending
-//! requests, and HTTP requests by the limit on connections.
+//! The senders bound it: a link's events by its window, its small answers by the shard's pending
+//! requests, and HTTP requests by the limit on connections. It bounds the larger answers itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::http::ClockReading;
 use curlew_protocol::link::{Call, LinkResponse, NodeStatus};
-use curlew_types::{Auth, CallError, CallResult, Cursor};
+use curlew_types::{Auth, CallError, CallResult, Cursor, Event};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::body::reserve_response_bytes;
 use super::input_age::InputAge;
 use super::socket::ClientSocket;
 use super::write_batch::WriteBatch;
-use crate::core::{ConnectionId, EventStreamRequest, HttpCallOptions, LinkId, WatchStreamRequest};
+use crate::core::{
+    ConnectionId, EventStreamRequest, HttpCallOptions, LinkId, REQUEST_OVERHEAD_BYTES, WatchStreamRequest,
+};
+use crate::input_pool::{InputPool, Reservation};
+use crate::rate_limits::Caller;
+use crate::response::{measure_error, measure_result};
 use crate::token::Identity;
 use crate::{GatewaySink, LinkReader, LinkSink};
 
@@ -37,7 +44,24 @@ pub(super) struct NewConnection {
     pub early_input: Bytes,
 }
 
-pub(super) type CallResponder = oneshot::Sender<(CallResult, Option<Cursor>)>;
+/// Returns the outcome of an HTTP call, which counts against the pool for responses until an HTTP thread takes it.
+pub(super) struct CallResponder {
+    pub sender: oneshot::Sender<(CallResult, Option<Cursor>, Reservation)>,
+    pub pool: InputPool,
+    pub caller: Option<Caller>,
+}
+
+impl CallResponder {
+    pub fn send_outcome(self, result: CallResult, cursor: Option<Cursor>) {
+        let outcome = match reserve_response_bytes(&self.pool, measure_result(&result), self.caller) {
+            Ok(reservation) => (result, cursor, reservation),
+            Err(error) => (Err(error), None, Reservation::default()),
+        };
+        // A send fails only if the HTTP client has gone.
+        drop(self.sender.send(outcome));
+    }
+}
+
 pub(super) type AdminResponder = oneshot::Sender<Result<String, CallError>>;
 
 pub(super) enum ShardMessage {
@@ -48,7 +72,8 @@ pub(super) enum ShardMessage {
     Admin(Arc<Auth>, AdminRequest, ClockReading, AdminResponder),
     CheckRevocation(Arc<Auth>, AdminResponder),
     Status(oneshot::Sender<NodeStatus>),
-    LinkResponses(LinkId, Vec<LinkResponse>),
+    /// With the size for [`Mailbox::release_answers`].
+    LinkResponses(LinkId, Vec<LinkResponse>, usize),
     LinkOpened(LinkId, Box<dyn LinkReader>),
     LinkClosed(LinkId),
     TokenResult(ConnectionId, Result<Identity, CallError>),
@@ -71,11 +96,49 @@ struct MailboxState {
 pub(super) struct Mailbox {
     state: Mutex<MailboxState>,
     waker: mio::Waker,
+    /// The size of the larger answers that the shard has not yet handled.
+    answer_bytes: AtomicUsize,
+    max_answer_bytes: usize,
+}
+
+/// Returns the size of the results, errors and events in `response`, unless its pending request accounts for as much.
+fn measure_answer(response: &LinkResponse) -> usize {
+    let size_bytes = match response {
+        LinkResponse::Reply { result, .. } => measure_result(result),
+        LinkResponse::Authorized { result: Err(error), .. } => measure_error(error),
+        LinkResponse::Authorized { result: Ok(authorization), .. } => {
+            let refusal_bytes: usize =
+                authorization.refused.iter().map(|(_, error)| measure_error(error)).sum();
+            refusal_bytes + authorization.query_result.as_ref().map_or(0, measure_result)
+        }
+        LinkResponse::History { events, .. } => {
+            events.iter().map(|event| size_of::<Event>() + event.data.0.len()).sum()
+        }
+        _ => 0,
+    };
+    if size_bytes > REQUEST_OVERHEAD_BYTES { size_bytes } else { 0 }
 }
 
 impl Mailbox {
-    pub fn new(waker: mio::Waker) -> Self {
-        Self { state: Mutex::default(), waker }
+    pub fn new(waker: mio::Waker, max_answer_bytes: usize) -> Self {
+        Self { state: Mutex::default(), waker, answer_bytes: AtomicUsize::new(0), max_answer_bytes }
+    }
+
+    /// Counts an answer of `size_bytes`, unless it would take over half of what is free while others wait. Large answers
+    /// are thus discarded before small ones, as on a link to another process.
+    fn reserve_answer(&self, size_bytes: usize) -> bool {
+        let add_answer = |queued_bytes| {
+            (queued_bytes == 0 || queued_bytes + 2 * size_bytes <= self.max_answer_bytes)
+                .then_some(queued_bytes + size_bytes)
+        };
+        self.answer_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_answer).is_ok()
+    }
+
+    /// Ends the count of the `size_bytes` of a [`ShardMessage::LinkResponses`] that was handled.
+    pub fn release_answers(&self, size_bytes: usize) {
+        if size_bytes > 0 {
+            self.answer_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+        }
     }
 
     pub fn push(&self, message: ShardMessage) {
@@ -117,8 +180,18 @@ pub(super) struct MailboxSink {
 }
 
 impl LinkSink for MailboxSink {
-    fn deliver(&self, responses: Vec<LinkResponse>) {
-        self.mailbox.push(ShardMessage::LinkResponses(self.link, responses));
+    fn deliver(&self, mut responses: Vec<LinkResponse>) {
+        let mut reserved_bytes = 0;
+        for response in &mut responses {
+            match measure_answer(response) {
+                0 => {}
+                size_bytes if self.mailbox.reserve_answer(size_bytes) => reserved_bytes += size_bytes,
+                _ => {
+                    *response = response.create_substitute().expect("the gateway can ask again for an answer")
+                }
+            }
+        }
+        self.mailbox.push(ShardMessage::LinkResponses(self.link, responses, reserved_bytes));
     }
 
     fn close(&self) {
@@ -129,5 +202,59 @@ impl LinkSink for MailboxSink {
 impl GatewaySink for MailboxSink {
     fn attach_reader(&self, reader: Box<dyn LinkReader>) {
         self.mailbox.push(ShardMessage::LinkOpened(self.link, reader));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_types::Payload;
+
+    use super::*;
+
+    fn create_result(size_bytes: usize) -> CallResult {
+        Ok(Payload::from_value(&"x".repeat(size_bytes)).unwrap())
+    }
+
+    #[test]
+    fn a_full_mailbox_discards_large_answers_until_the_shard_has_handled_the_others() {
+        let poll = mio::Poll::new().unwrap();
+        let mailbox =
+            Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap(), 1_000_000));
+        let sink = MailboxSink { mailbox: Arc::clone(&mailbox), link: LinkId(1) };
+        let create_reply = |size_bytes| LinkResponse::Reply {
+            id: 1,
+            result: create_result(size_bytes),
+            cursor: None,
+            queue_delay_us: 0,
+            stage_times: None,
+        };
+        for (sizes, expected) in [
+            (vec![300_000, 300_000, 300_000, 100_000], vec![true, true, false, true]),
+            (vec![2_000_000, 100_000, 100], vec![true, false, true]),
+        ] {
+            sizes.into_iter().for_each(|size_bytes| sink.deliver(vec![create_reply(size_bytes)]));
+            let mut messages = Vec::new();
+            mailbox.swap(&mut messages);
+            let handle_message = |message| {
+                let ShardMessage::LinkResponses(_, responses, size_bytes) = message else { unreachable!() };
+                mailbox.release_answers(size_bytes);
+                responses != [LinkResponse::AnswerDiscarded { id: 1 }]
+            };
+            assert_eq!(messages.into_iter().map(handle_message).collect::<Vec<_>>(), expected);
+        }
+    }
+
+    #[test]
+    fn results_that_wait_for_an_http_thread_count_against_the_pool() {
+        let pool = InputPool::new(1_000_000);
+        let send_result = || {
+            let ((sender, mut receiver), caller) = (oneshot::channel(), Some(Caller::Subject("ann".into())));
+            CallResponder { sender, pool: pool.clone(), caller }.send_outcome(create_result(400_000), None);
+            receiver.try_recv().unwrap()
+        };
+        let outcomes = [(); 3].map(|()| send_result());
+        assert_eq!(outcomes.each_ref().map(|(result, ..)| result.is_ok()), [true, true, false]);
+        drop(outcomes);
+        assert!(send_result().0.is_ok());
     }
 }

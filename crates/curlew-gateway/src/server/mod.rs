@@ -10,6 +10,7 @@ mod client_loss;
 mod console;
 mod cpu_budget;
 mod endpoints;
+mod http_head;
 mod http_stream;
 mod input_age;
 mod input_backlog;
@@ -39,6 +40,7 @@ use std::time::{Duration, Instant};
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use tokio::sync::watch;
 
+use self::accept::ConnectionLimits;
 use self::client_loss::LossSampler;
 use self::lifecycle::Lifecycle;
 use self::mailbox::{Mailbox, ShardMessage};
@@ -128,10 +130,13 @@ impl Gateway {
             tokio::net::TcpListener::from_std(listener)?
         };
         let max_connection_count = config.max_connection_count.min(DescriptorRange::for_clients().end);
+        let limits = ConnectionLimits {
+            total_count: max_connection_count,
+            http_count: config.max_http_connection_count,
+        };
         let handshaker =
             config.certificates.map(|store| Arc::new(Handshaker::new(store, config.tls_handshake_timeout)));
-        let server =
-            accept::serve(listener, handshaker, router, max_connection_count, handle.lifecycle.subscribe());
+        let server = accept::serve(listener, handshaker, router, limits, handle.lifecycle.subscribe());
         handle.http_thread =
             Some(spawn_thread("gateway-accept".to_owned(), move || runtime.block_on(server))?);
         Ok(handle)

@@ -15,7 +15,7 @@ use curlew_protocol::link::{Call, CallMode, NodeStatus};
 use curlew_types::internal_calls::{VERIFY_REQUEST_PROCEDURE, decode_result, encode_arguments};
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{
-    Arguments, Auth, CallError, CallId, Cursor, Dialect, Epoch, ErrorOutcome, Payload, SystemCode,
+    Arguments, Auth, CallError, CallId, CallResult, Cursor, Dialect, Epoch, ErrorOutcome, Payload, SystemCode,
 };
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -27,7 +27,7 @@ use super::console;
 use super::endpoints::{ENDPOINT_PATH_PREFIX, add_sandbox_headers, convert_request, convert_response};
 use super::input_age::InputAge;
 use super::log_stream::open_log_stream;
-use super::mailbox::{Handover, Mailbox, ShardMessage};
+use super::mailbox::{CallResponder, Handover, Mailbox, ShardMessage};
 use super::metrics::Exporter;
 use super::token_workers::TokenWorkers;
 use crate::core::{
@@ -103,6 +103,27 @@ impl Router {
 
     pub fn get_mailbox(&self, client: Client) -> &Arc<Mailbox> {
         &self.mailboxes[client.shard_index % self.mailboxes.len()]
+    }
+
+    pub fn get_input_pool(&self) -> InputPool {
+        self.bodies.pool.clone()
+    }
+
+    /// Passes `call` to the client's shard, and awaits its outcome.
+    async fn forward_call(
+        &self,
+        call: Call,
+        options: HttpCallOptions,
+        client: Client,
+        input_age: &Arc<InputAge>,
+    ) -> (CallResult, Option<Cursor>) {
+        let (pool, caller) = (self.response_pool.clone(), Caller::identify(&call.auth, client.address));
+        let create_message = |sender| {
+            let responder = CallResponder { sender, pool, caller };
+            ShardMessage::Call(call, options, Arc::clone(input_age), responder)
+        };
+        let (result, cursor, _reservation) = self.get_mailbox(client).request(create_message).await;
+        (result, cursor)
     }
 
     pub async fn route(
@@ -355,10 +376,7 @@ impl Router {
         let arguments = Arguments { payload, dialect: Dialect::Json };
         let mode = CallMode::Any { call_id, fingerprint, after, epoch: Epoch::default(), sent_ms: 0 };
         let call = Call { auth, name: name.into(), arguments, mode, refusal };
-        let (result, cursor) = self
-            .get_mailbox(client)
-            .request(|responder| ShardMessage::Call(call, options, Arc::clone(input_age), responder))
-            .await;
+        let (result, cursor) = self.forward_call(call, options, client, input_age).await;
         let response = create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin);
         reserve_response(&self.response_pool, response, caller)
     }
@@ -380,9 +398,7 @@ impl Router {
         let send_call = |name, mode| {
             let call =
                 Call { auth: Arc::clone(&auth), name, arguments: arguments.clone(), mode, refusal: None };
-            self.get_mailbox(client).request(|responder| {
-                ShardMessage::Call(call, read_call_options(&head.headers), Arc::clone(input_age), responder)
-            })
+            self.forward_call(call, read_call_options(&head.headers), client, input_age)
         };
         let handler_name =
             send_call(VERIFY_REQUEST_PROCEDURE.into(), CallMode::Query { after: None }).await.0?;
@@ -637,4 +653,6 @@ pub(super) struct Client {
     pub opened_after: ClockReading,
     /// Whether the gateway is too full to keep the connection open.
     pub is_spare: bool,
+    /// Whether it serves only one request, whose head must arrive at once. That may be a WebSocket's handshake.
+    pub is_short_lived: bool,
 }

@@ -77,7 +77,7 @@ impl Shard {
         token_workers: TokenWorkers,
         loss_sampler: LossSampler,
     ) -> io::Result<Self> {
-        let poll = Poll::new()?;
+        let (poll, max_answer_bytes) = (Poll::new()?, config.queue_bytes / config.shard_count);
         Ok(Self {
             heartbeat_interval: config.heartbeat_interval,
             stall_timeout: config.stall_timeout,
@@ -85,7 +85,7 @@ impl Shard {
             cpu_budget: CpuBudget::new(config.max_shard_cpu_share),
             core: Core::new(Duration::ZERO, read_unix_time_ms(), config, rand::random()),
             started_at: Instant::now(),
-            mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?)),
+            mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?, max_answer_bytes)),
             poll,
             connector,
             token_workers,
@@ -240,10 +240,11 @@ impl Shard {
             }
             // Here and below, a send fails only if the HTTP client has gone.
             ShardMessage::Status(responder) => drop(responder.send(self.core.get_status(now))),
-            ShardMessage::LinkResponses(link, responses) => {
+            ShardMessage::LinkResponses(link, responses, answer_bytes) => {
                 for response in responses {
                     self.core.handle_link_response(now, link, response);
                 }
+                self.mailbox.release_answers(answer_bytes);
             }
             ShardMessage::LinkOpened(link, reader) => {
                 if let Err(error) = self.links.attach_reader(self.poll.registry(), link, reader) {
@@ -370,11 +371,9 @@ impl Shard {
                 Output::Disconnect { link } => self.links.remove_link(link),
                 Output::Close { connection, is_graceful } => self.close_socket(now, connection, is_graceful),
                 Output::CallReply { request, result, cursor } => {
-                    drop(
-                        self.call_responders
-                            .remove(&request)
-                            .map(|(_, responder)| responder.send((result, cursor))),
-                    );
+                    if let Some((_, responder)) = self.call_responders.remove(&request) {
+                        responder.send_outcome(result, cursor);
+                    }
                 }
                 Output::AdminReply { request, result } => {
                     drop(self.admin_responders.remove(&request).map(|responder| responder.send(result)));

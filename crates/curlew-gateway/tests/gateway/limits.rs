@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use curlew_gateway::RateLimits;
@@ -173,4 +174,47 @@ fn slow_uploads_of_one_caller_leave_the_body_pool_to_the_others() {
 fn callers_without_a_token_are_spread_over_the_address_groups() {
     let get_caller = |index| Identity::create_anonymous([10, 0, 0, index].into()).auth.get_caller().clone();
     assert_eq!((0..=u8::MAX).map(get_caller).collect::<BTreeSet<_>>().len(), ADDRESS_GROUP_COUNT);
+}
+
+/// Sends a request whose head has a header of `padding_bytes`, and returns its connection with the response's status.
+fn send_padded_request(gateway: &TestGateway, padding_bytes: usize) -> (TcpStream, String) {
+    let (mut stream, mut status_line) = (gateway.connect(), [0; 12]);
+    let head =
+        format!("GET /healthz HTTP/1.1\r\nHost: test\r\nCookie: {}\r\n\r\n", "x".repeat(padding_bytes));
+    stream.write_all(head.as_bytes()).unwrap();
+    stream.read_exact(&mut status_line).unwrap();
+    (stream, String::from_utf8_lossy(&status_line[9..]).into_owned())
+}
+
+#[test]
+fn large_heads_count_against_the_input_pool_while_their_connections_last() {
+    let gateway = TestGateway::start(|config| config.queue_bytes = 2 << 20);
+    let (streams, statuses): (Vec<_>, Vec<_>) =
+        (0..20).map(|_| send_padded_request(&gateway, 100_000)).unzip();
+    assert_eq!([&statuses[0], &statuses[19]], ["200", "429"]);
+    assert!(statuses.iter().filter(|status| *status == "200").count() * 300_000 < 2 << 20);
+    assert_eq!(send_padded_request(&gateway, 10_000).1, "200");
+    let user = format!("Bearer {}", create_token(&[], Duration::from_secs(600)));
+    let body = json!({ "data": "x".repeat(100_000) }).to_string();
+    assert_eq!(
+        gateway.send_request("POST /v1/call/emit", &[("Authorization", &user)], body.as_bytes()).status,
+        200
+    );
+    drop(streams);
+    wait_until(|| send_padded_request(&gateway, 100_000).1 == "200");
+}
+
+#[test]
+fn idle_http_connections_are_limited_and_leave_room_for_requests_and_websockets() {
+    let gateway = TestGateway::start(|config| {
+        (config.max_http_connection_count, config.request_read_timeout) = (8, Duration::from_secs(3_600));
+    });
+    let mut streams: Vec<_> = (0..20).map(|_| send_padded_request(&gateway, 0)).collect();
+    assert!(streams.iter().all(|(_, status)| status == "200"));
+    streams.iter().for_each(|(stream, _)| stream.set_nonblocking(true).unwrap());
+    wait_until(|| {
+        streams.retain_mut(|(stream, _)| stream.read_to_end(&mut Vec::new()).is_err());
+        streams.len() <= 6
+    });
+    let _listeners: Vec<_> = (0..20).map(|_| gateway.open_listener("a")).collect();
 }

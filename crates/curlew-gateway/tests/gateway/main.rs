@@ -14,6 +14,7 @@ mod loopback;
 mod model;
 mod old_requests;
 mod operations;
+mod output;
 mod paths;
 mod random_faults;
 mod record_ends;

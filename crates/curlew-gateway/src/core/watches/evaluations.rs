@@ -172,9 +172,12 @@ impl Evaluations {
             self.by_id.iter().map(|(&id, evaluation)| (evaluation.newest.result.get_size_bytes(), id));
         let mut sizes = Vec::from_iter(sizes);
         sizes.sort_unstable();
-        while self.get_size_bytes() > limit_bytes
-            && let Some((_, id)) = sizes.pop()
+        // A removed result stays allocated until its watches end, so the allocator's total does not fall here.
+        let mut remaining_bytes = self.get_size_bytes();
+        while remaining_bytes > limit_bytes
+            && let Some((size_bytes, id)) = sizes.pop()
         {
+            remaining_bytes = remaining_bytes.saturating_sub(size_bytes);
             self.remove_evaluation(id);
         }
     }

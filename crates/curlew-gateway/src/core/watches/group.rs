@@ -4,6 +4,7 @@
 //! number from the group's through the link's, so an advance takes time only for the other watches.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use super::ranges::SeqRanges;
 use super::registrations::Registrations;
 use super::results::SharedResult;
 use super::{MAX_LAG, WatchKey};
+use crate::core::output_pool::MAX_SMALL_MESSAGE_BYTES;
+use crate::core::requests::REQUEST_TIMEOUT;
 
 /// A group starts to wait for a watch whose result is younger than this. The next result takes about as long again, so
 /// a slower watch would only delay the group and drop out again.
@@ -46,9 +49,25 @@ struct Member {
     min_seq: Seq,
     /// The size of the largest result that it has or may get next.
     result_bytes: usize,
+    /// Since when it has awaited its first update, or a postponed one.
+    owed_since: Option<Duration>,
 }
 
 impl Member {
+    /// Estimates the size of its next update, without encoding it.
+    fn measure_update(&self, link: &LinkView<'_>, accepts_patches: bool) -> usize {
+        let newest = link.get_binding(self).zip(link.get_valid_ranges(self).get_max());
+        let Some(result) = newest.and_then(|(binding, seq)| link.evaluations.find_result(binding, seq))
+        else {
+            return 0;
+        };
+        match &self.sent_result {
+            Some(base) if Arc::ptr_eq(base, result) => 0,
+            Some(base) if accepts_patches && let Some(patch) = result.get_patch(base) => patch.0.len(),
+            _ => self.result_bytes,
+        }
+    }
+
     /// Returns whether the client was sent the link's result at `seq`. Two runs at one sequence number can differ, by
     /// their time or by an error of the node.
     fn has_result_at(&self, link: &LinkView<'_>, seq: Seq) -> bool {
@@ -62,7 +81,7 @@ impl Member {
     fn take_update(&mut self, link: &LinkView<'_>, seq: Seq) -> Update {
         let result = link.get_binding(self).and_then(|binding| link.evaluations.find_result(binding, seq));
         let result = Arc::clone(result.expect("a watch has a result throughout its valid ranges"));
-        self.min_seq = seq;
+        (self.min_seq, self.owed_since) = (seq, None);
         let base = self.sent_result.replace(Arc::clone(&result));
         Update { id: self.frame_id, base, result, is_required: matches!(self.status, Status::Joining(_)) }
     }
@@ -100,6 +119,20 @@ impl LinkView<'_> {
 struct Candidate {
     member_index: usize,
     ranges: SeqRanges,
+}
+
+/// The watches whose updates wait for the output pool. They are not live meanwhile.
+#[derive(Default)]
+pub(super) struct Postponement {
+    member_indexes: BTreeSet<usize>,
+    /// Those that have waited for [`REQUEST_TIMEOUT`], and must end.
+    pub expired_keys: Vec<WatchKey>,
+}
+
+impl Postponement {
+    pub fn is_empty(&self) -> bool {
+        self.member_indexes.is_empty()
+    }
 }
 
 /// What must wake a group, besides the updates of its evaluations.
@@ -173,21 +206,53 @@ impl Group {
         oversized_keys
     }
 
-    /// Returns the size of the results that the next advance would have to send whole.
-    pub fn count_whole_bytes(&self, accepts_patches: bool) -> usize {
-        let members =
-            self.iterate_unsettled().filter(|(_, member)| !accepts_patches || member.sent_result.is_none());
-        members.map(|(_, member)| member.result_bytes).sum()
+    /// Chooses the watches that the next advance leaves out, so that the outbox `has_capacity` for the others' updates.
+    pub fn postpone_updates(
+        &mut self,
+        link: &LinkView<'_>,
+        accepts_patches: bool,
+        mut has_capacity: impl FnMut(usize) -> bool,
+    ) -> Postponement {
+        let mut postponement = Postponement::default();
+        if self.iterate_unsettled().map(|(_, member)| member.result_bytes).sum::<usize>()
+            <= MAX_SMALL_MESSAGE_BYTES
+        {
+            return postponement;
+        }
+        let measure_member =
+            |(index, member): (_, &Member)| (member.measure_update(link, accepts_patches), index);
+        let mut sizes: Vec<_> = self.iterate_unsettled().map(measure_member).collect();
+        sizes.sort_unstable();
+        let mut total_bytes = 0;
+        for (size_bytes, index) in sizes {
+            total_bytes += size_bytes;
+            if !postponement.is_empty() || !has_capacity(total_bytes) {
+                let member = &mut self.members[index];
+                postponement.member_indexes.insert(index);
+                let is_expired = link.now >= *member.owed_since.get_or_insert(link.now) + REQUEST_TIMEOUT;
+                postponement.expired_keys.extend(is_expired.then_some(member.key));
+            }
+        }
+        postponement
     }
 
-    pub fn add_watch(&mut self, frame_id: u64, key: WatchKey) {
+    pub fn add_watch(&mut self, now: Duration, frame_id: u64, key: WatchKey) {
         let index = self.find_index(frame_id).expect_err("the caller refuses a repeated id");
         // Most connections have one watch.
         self.members.reserve_exact(usize::from(self.members.is_empty()));
         let (status, min_seq) = (Status::Excluded, Seq(0));
         self.members.insert(
             index,
-            Member { frame_id, key, status, is_settled: false, sent_result: None, min_seq, result_bytes: 0 },
+            Member {
+                frame_id,
+                key,
+                status,
+                is_settled: false,
+                sent_result: None,
+                min_seq,
+                result_bytes: 0,
+                owed_since: Some(now),
+            },
         );
         self.unsettled_ids.push(frame_id);
     }
@@ -234,12 +299,21 @@ impl Group {
     }
 
     /// Writes the frames that bring the client as far as the link's results allow.
-    pub fn advance(&mut self, link: &LinkView<'_>, writer: &mut FrameWriter<'_>) -> WakeConditions {
+    pub fn advance(
+        &mut self,
+        link: &LinkView<'_>,
+        postponement: &Postponement,
+        writer: &mut FrameWriter<'_>,
+    ) -> WakeConditions {
         let create_candidate =
             |(member_index, member)| Candidate { member_index, ranges: link.get_valid_ranges(member) };
         let mut candidates: Vec<_> = self.iterate_unsettled().map(create_candidate).collect();
         let mut behind_ids = Vec::new();
-        for candidate in &candidates {
+        for candidate in &mut candidates {
+            if postponement.member_indexes.contains(&candidate.member_index) {
+                candidate.ranges = SeqRanges::default();
+                self.exclude_member(candidate.member_index, &mut behind_ids);
+            }
             self.update_status(link, candidate, &mut behind_ids);
         }
         // Where watches have nothing in common, the live ones and then the more current ones stay.
@@ -263,7 +337,7 @@ impl Group {
                 writer.write_results(seq, FrameKind::Late, &[member.take_update(link, seq)]);
             }
         }
-        self.settle_candidates(link, &candidates)
+        self.settle_candidates(link, &candidates, postponement)
     }
 
     fn update_status(&mut self, link: &LinkView<'_>, candidate: &Candidate, behind_ids: &mut Vec<u64>) {
@@ -353,11 +427,16 @@ impl Group {
     }
 
     /// Settles the candidates that can be, and returns what the others wait for.
-    fn settle_candidates(&mut self, link: &LinkView<'_>, candidates: &[Candidate]) -> WakeConditions {
+    fn settle_candidates(
+        &mut self,
+        link: &LinkView<'_>,
+        candidates: &[Candidate],
+        postponement: &Postponement,
+    ) -> WakeConditions {
         let is_ahead = |seq: &Seq| Some(*seq) > link.get_seq();
         let mut wake_seq =
             self.replied_seqs.as_ref().map(|replied_seqs| *replied_seqs.start()).filter(is_ahead);
-        let (mut is_waiting, mut can_rejoin) = (false, false);
+        let (mut is_waiting, mut can_rejoin) = (false, !postponement.is_empty());
         self.unsettled_ids.clear();
         for candidate in candidates {
             let member = &mut self.members[candidate.member_index];
@@ -366,7 +445,10 @@ impl Group {
             member.is_settled = member.status == Status::Live
                 && open_start.is_some_and(|start| start <= self.seq)
                 && member.has_result_at(link, self.seq);
-            if !member.is_settled {
+            if let Some(result) = member.sent_result.as_ref().filter(|_| member.is_settled) {
+                self.result_bytes -= std::mem::replace(&mut member.result_bytes, result.get_value_bytes());
+                self.result_bytes += member.result_bytes;
+            } else {
                 self.unsettled_ids.push(member.frame_id);
                 is_waiting |= member.status != Status::Excluded;
                 // No update follows an open interval, so nothing else would wake an excluded watch that has one.
@@ -406,7 +488,7 @@ mod tests {
             let query = WatchedQuery { name: "list".into(), arguments, after: None };
             let watcher = Watcher { connection: Default::default(), frame_id };
             let key = self.registrations.add_watch(NOW, watcher, Arc::new(Auth::ANONYMOUS), query);
-            self.group.add_watch(frame_id, key);
+            self.group.add_watch(NOW, frame_id, key);
             key
         }
 
@@ -430,7 +512,11 @@ mod tests {
             let (mut cache, mut counts) = (UpdateCache::default(), WatchCounts::default());
             let recipient = Recipient { encoding: Some(Encoding::Json), is_admin: false };
             let mut writer = FrameWriter::new(&mut cache, &mut counts, recipient, Some(since));
-            group.advance(&LinkView { now: NOW, registrations, evaluations, is_overdue: false }, &mut writer);
+            group.advance(
+                &LinkView { now: NOW, registrations, evaluations, is_overdue: false },
+                &Postponement::default(),
+                &mut writer,
+            );
             String::from_utf8_lossy(&writer.into_output()).into_owned()
         }
     }

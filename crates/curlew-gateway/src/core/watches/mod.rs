@@ -32,14 +32,11 @@ pub use self::registrations::WatchedQuery;
 pub(super) use self::registrations::Watcher;
 use super::output::{ConnectionId, DisconnectReason};
 use super::schedule::Priority;
-use super::write_buffer::BATCH_BYTES;
 use crate::GatewayConfig;
 use crate::input_pool::Reservation;
 use crate::validation::check_limit;
 
 const MAX_LAG: Duration = Duration::from_millis(MAX_WATCH_LAG_MS);
-/// How long a large whole result waits while the outboxes are short of memory.
-const OUTPUT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 new_key_type! {
     /// Names a watch for as long as its client has it. Its id on the link changes with each restart.
@@ -62,11 +59,20 @@ struct WatchingConnection {
     group: Group,
     /// Whether `group` may be able to advance.
     is_woken: bool,
+    /// Since when it has been woken, or has had a watch whose result waits for the output pool.
+    owed_since: Option<Duration>,
     /// Its entries in [`Watches::wake_times`] and [`Watches::wake_seqs`].
     wake_conditions: WakeConditions,
     /// The size of its watches, which `reservation` covers.
     size_bytes: usize,
     reservation: Reservation,
+}
+
+impl WatchingConnection {
+    fn mark_woken(&mut self, now: Duration) {
+        self.is_woken = true;
+        self.owed_since.get_or_insert(now);
+    }
 }
 
 #[derive(Default)]
@@ -85,6 +91,8 @@ pub(super) struct Watches {
     /// See [`LinkView::is_overdue`].
     is_link_overdue: bool,
     result_limit_bytes: usize,
+    /// The time of the last round, tick or timeout.
+    now: Duration,
     counts: WatchCounts,
 }
 
@@ -140,7 +148,7 @@ impl Watches {
         }
         connection.size_bytes += query.get_size_bytes();
         let key = self.registrations.add_watch(now, watcher, Arc::clone(auth), query);
-        connection.group.add_watch(watcher.frame_id, key);
+        connection.group.add_watch(now, watcher.frame_id, key);
         Ok(())
     }
 
@@ -203,14 +211,17 @@ impl Watches {
     }
 
     /// Records that connection `id` was sent the outcome of the mutation of record `seq`.
-    pub fn record_reply(&mut self, id: ConnectionId, seq: Seq) {
+    pub fn record_reply(&mut self, now: Duration, id: ConnectionId, seq: Seq) {
         // The reply has queued the connection's write.
-        if let Some(connection) = self.connections.get_mut(id) {
-            connection.is_woken |= connection.group.record_reply(seq);
+        if let Some(connection) = self.connections.get_mut(id)
+            && connection.group.record_reply(seq)
+        {
+            connection.mark_woken(now);
         }
     }
 
     pub fn handle_response(&mut self, now: Duration, response: WatchResponse) {
+        self.now = now;
         match response {
             WatchResponse::Round(round) => self.handle_round(now, round),
             WatchResponse::Ended { watches, error } => {
@@ -295,6 +306,7 @@ impl Watches {
         is_stream_current: bool,
         overdue_position: Option<Position>,
     ) {
+        self.now = now;
         self.node_behind_since = (!is_stream_current).then(|| self.node_behind_since.unwrap_or(now));
         self.overdue_seq = overdue_position.map_or(Seq(0), |position| position.seq);
         self.check_link_lag(now);
@@ -317,6 +329,7 @@ impl Watches {
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
+        self.now = now;
         while let Some(&(wake_at, id)) = self.wake_times.first()
             && wake_at <= now
         {
@@ -344,7 +357,7 @@ impl Watches {
     }
 
     fn wake_connection(&mut self, id: ConnectionId, priority: Priority) {
-        self.connections[id].is_woken = true;
+        self.connections[id].mark_woken(self.now);
         self.outputs.push_back(WatchOutput::Wake(id, priority));
     }
 
@@ -365,36 +378,44 @@ impl Watches {
         self.connections.get(id).is_some_and(|connection| connection.is_woken)
     }
 
-    /// Returns the bytes that advance the woken connection `id`, all of which must enter its outbox. Unless the outboxes
-    /// have capacity, it is postponed if it needs a large whole result, of which each connection gets a copy.
+    /// Returns whether connection `id` has waited for [`MAX_LAG`] for frames that are not in its outbox.
+    pub fn has_overdue_frames(&self, now: Duration, id: ConnectionId) -> bool {
+        let owed_since = self.connections.get(id).and_then(|connection| connection.owed_since);
+        owed_since.is_some_and(|since| now >= since + MAX_LAG)
+    }
+
+    /// Returns the bytes that advance the woken connection `id`, all of which must enter its outbox. Unless that
+    /// `has_capacity` for their size, the watches with the largest updates are postponed, and the others advance.
     pub fn take_frames(
         &mut self,
         now: Duration,
         id: ConnectionId,
         recipient: Recipient,
-        has_capacity: bool,
+        has_capacity: impl FnMut(usize) -> bool,
     ) -> Vec<u8> {
         self.end_oversized_watches(id);
         let Self { registrations, evaluations, cache, counts, .. } = self;
         let Some(connection) = self.connections.get_mut(id) else { return Vec::new() };
-        connection.is_woken = false;
         for key in connection.group.iterate_unsettled_keys() {
             if let Some(binding) = registrations.get_binding(key) {
                 evaluations.set_subscribed(binding, key, true);
             }
         }
-        let is_postponed =
-            !has_capacity && connection.group.count_whole_bytes(recipient.encoding.is_some()) > BATCH_BYTES;
         cache.enforce_limits(now);
         let mut writer = FrameWriter::new(cache, counts, recipient, evaluations.get_cursor());
-        let conditions = if is_postponed {
-            WakeConditions { time: Some(now + OUTPUT_RETRY_DELAY), seq: None }
-        } else {
-            let link = LinkView { now, registrations, evaluations, is_overdue: self.is_link_overdue };
-            connection.group.advance(&link, &mut writer)
-        };
+        let link = LinkView { now, registrations, evaluations, is_overdue: self.is_link_overdue };
+        let postponement =
+            connection.group.postpone_updates(&link, recipient.encoding.is_some(), has_capacity);
+        let conditions = connection.group.advance(&link, &postponement, &mut writer);
+        connection.is_woken = false;
+        connection.owed_since.take_if(|_| postponement.is_empty());
         let output = writer.into_output();
         self.set_wake_conditions(id, conditions);
+        for key in postponement.expired_keys {
+            let message =
+                "the gateway's memory for unread output had no capacity for the result in time; retry";
+            self.end_watch(key, CallError::system(SystemCode::Unavailable, message));
+        }
         output
     }
 

@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use curlew_protocol::patch::apply_patch;
 use curlew_types::{CallResult, Payload, ValueError};
 
+use crate::response::measure_result;
+
 /// What a result counts besides its text: its own allocation, and an evaluation's.
 const RESULT_OVERHEAD_BYTES: usize = 384;
 
@@ -43,13 +45,7 @@ impl SharedResult {
     }
 
     pub fn get_value_bytes(&self) -> usize {
-        match &self.value {
-            Ok(payload) => payload.0.len(),
-            Err(error) => {
-                let admin_bytes = error.admin_message.as_ref().map_or(0, |message| message.len());
-                error.message.len() + admin_bytes + error.data.as_ref().map_or(0, |data| data.0.len())
-            }
-        }
+        measure_result(&self.value)
     }
 }
 

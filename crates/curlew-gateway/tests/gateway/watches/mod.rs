@@ -1,6 +1,6 @@
 //! Live queries.
 
-mod harness;
+pub mod harness;
 mod http;
 pub mod model;
 mod random_faults;

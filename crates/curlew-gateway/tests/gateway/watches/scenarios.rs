@@ -404,6 +404,35 @@ fn past_the_budget_of_results_patch_bases_are_dropped_and_then_the_largest_watch
 }
 
 #[test]
+fn past_the_budget_of_results_only_the_largest_settled_watches_end() {
+    let mut harness =
+        Harness::new(GatewayConfig { watch_result_bytes: 100_000, ..create_quiet_config() }, 1, 2);
+    harness.watch_query(1, ListQuery::new("a", 0));
+    for (room, size_bytes) in [("b", 40_000), ("c", 35_000), ("d", 30_000)] {
+        harness.simulation.cluster.commit(&[room], &json!("x".repeat(size_bytes)));
+        harness.watch_query(0, ListQuery::new(room, 0));
+        harness.run_for_ms(5);
+    }
+    assert_eq!(harness.clients[0].watches.keys().collect::<Vec<_>>(), [&2, &3]);
+    assert_eq!(harness.clients[1].watches.len(), 1);
+}
+
+#[test]
+fn a_result_that_has_shrunk_no_longer_counts_for_its_old_size() {
+    let rooms = ["a", "b", "c", "d", "e"];
+    let mut harness = Harness::new(create_quiet_config(), 1, 2);
+    for room in rooms {
+        harness.watch_query(1, ListQuery::new(room, 0));
+        for data in [json!("x".repeat(7 << 20)), json!("throw")] {
+            harness.simulation.cluster.commit(&[room], &data);
+            harness.run_for_ms(5);
+        }
+    }
+    assert_eq!(harness.clients[1].watches.len(), rooms.len());
+    harness.check_all_current();
+}
+
+#[test]
 fn large_first_results_wait_for_the_outboxes_instead_of_overfilling_them() {
     const CLIENT_COUNT: usize = 20;
     let mut harness =
