@@ -38,6 +38,46 @@ fn for_continue_closures() {
 }
 
 #[test]
+fn try_closures() {
+    let create_script = |body| format!("const fs = []; for (const x of [1, 2]) {body}; fs.map((f) => f())");
+    for body in [
+        "try { const y = x; fs.push(() => y); throw 0 } catch {}",
+        "try { for (const y of [x]) { fs.push(() => y); throw 0 } } catch {}",
+        "try { const y = x; eval('fs.push(() => y)'); throw 0 } catch {}",
+        "try { throw x } catch (y) { fs.push(() => y); throw 0 } finally { continue }",
+        "if (x === 1) (() => { for (const z of [1, 2]) try { const y = z; fs.push(() => y); return } finally { continue } })()",
+    ] {
+        check_scripts(&[(&create_script(body), "[1,2]")]);
+    }
+}
+
+#[test]
+fn nested_new() {
+    const CLASSES: &str =
+        "class B { constructor(x = 0) { this.x = x } } class A { B = B } function C() { return B }";
+    for (expression, expected) in [
+        ("new new A().B(1).x", "1"),
+        ("new new C()(2).x", "2"),
+        ("(new new C).x", "0"),
+        ("new A().B.name", r#""B""#),
+    ] {
+        check_scripts(&[(&format!("{CLASSES} {expression}"), expected)]);
+    }
+}
+
+#[test]
+fn date_second_year() {
+    check_scripts(&[
+        (
+            "['0000-00-00', '2031-04-00', '2031-00-10 08:00', '2031-04-32', '04/00/2031', 'April 45 2031', '2031-04-00T08:00Z']
+             .filter((text) => !Number.isNaN(Date.parse(text)))",
+            "[]",
+        ),
+        ("['Jan 2 1970 GMT+0100', 'Jan 2 1970 UTC-0100', '1970-01-02 - 01:00'].map((text) => Date.parse(text) / 36e5)", "[23,25,25]"),
+    ]);
+}
+
+#[test]
 fn bigint_comparison() {
     check_scripts(&[
         ("[-14n < -7.25, -1n > -7.25, -(2n ** 70n) < -1, 14n < 7.25]", "[true,true,true,false]"),
