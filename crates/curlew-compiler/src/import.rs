@@ -196,6 +196,12 @@ impl<'d> Importer<'d> {
         let prototype = self.import_constant(&source.prototype)?;
         let (mut properties, mut values): (Vec<_>, Vec<_>) =
             source.properties.iter().map(|property| self.import_property(property)).collect::<Result<_>>()?;
+        if source.class == dump::Class::Array && matches!(class, Class::Opaque) {
+            // The dump lists no `length`, and `Array.prototype` has no items to count.
+            let key = self.heap.strings.intern_text("length")?.into();
+            properties.push(Property { key, is_enumerable: false, is_writable: true, accessors: None });
+            values.push(0.0.into());
+        }
         let is_index = |property: &Property| {
             property.key.as_text().and_then(|key| self.heap.strings.parse_array_index(key)).is_some()
         };

@@ -14,7 +14,7 @@ use crate::host::encode::encode_value;
 use crate::host::rows::{RowWrite, TableBinding, write_row};
 use crate::host::{Role, create_generator, descriptions};
 use crate::value::Value;
-use crate::vm::{Call, Vm};
+use crate::vm::{Call, Vm, WORK_PER_CLOCK_CHECK};
 
 /// What an operation of the transaction, or a row that it reads, counts as against the budget.
 const WORK_PER_OPERATION: usize = 128;
@@ -79,6 +79,8 @@ pub(super) const TABLE: Table = &[
             |vm, [arguments, options]| {
                 let (task, options) =
                     (vm.host.bindings.get_task(task)?, ScheduleOptions::parse(options).or_bail_out()?);
+                // The search for a cron expression's first occurrence can take a millisecond.
+                vm.charge_work(options.cron.map_or(0, |_| WORK_PER_CLOCK_CHECK))?;
                 vm.host
                     .transaction
                     .schedule_task(task, arguments, &options)

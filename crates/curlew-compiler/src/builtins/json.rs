@@ -131,7 +131,10 @@ fn parse_text(vm: &mut Vm, call: &Call) -> Result {
     let [text, reviver] = vm.get_arguments(call);
     require(reviver.is_undefined())?;
     vm.charge_work(2 * text.require_text()?.count_bytes())?;
-    let value = Payload::from_json(vm.heap.strings.get_str(text.require_text()?)).or_bail_out()?;
+    let text = vm.heap.strings.get_str(text.require_text()?);
+    // `from_json` ignores a byte-order mark, which is a syntax error in JavaScript.
+    require(!text.starts_with('\u{feff}'))?;
+    let value = Payload::from_json(text).or_bail_out()?;
     let mut reader = Reader::new(&value.0);
     while !reader.is_empty() {
         // The decoder would turn such an integer into a bigint.

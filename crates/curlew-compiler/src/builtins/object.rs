@@ -68,6 +68,20 @@ pub(super) const TABLE: Table = &[
         let [object, prototype] = vm.get_arguments(call);
         require(get_prototype(vm, object)? == prototype).map(|()| object)
     }),
+    // The bundler restores the `name` of a function that it has renamed. Every use of a new function's `name` bails out.
+    ("Object.defineProperty", |vm, call| {
+        let [function, key, descriptor] = vm.get_arguments(call);
+        require(vm.heap.get_object(function.require_object()?).shape == vm.shapes.function)?;
+        require(vm.heap.strings.get_bytes(key.require_text()?) == b"name")?;
+        require(get_prototype(vm, descriptor)? == vm.heap.shapes.get_shape(vm.shapes.dictionary).prototype)?;
+        visit_properties(vm, descriptor, |vm, key, value| {
+            match vm.heap.strings.get_bytes(key.require_text()?) {
+                b"value" => value.require_text().map(drop),
+                field => require(field == b"configurable" && value == Value::TRUE),
+            }
+        })
+        .map(|()| function)
+    }),
     // It only replaces `stack`, and every use of that bails out.
     ("Error.captureStackTrace", |vm, call| {
         let error = vm.get_argument(call, 0);

@@ -17,6 +17,8 @@ use crate::vm::{Call, Vm};
 /// The indexes of a match's properties in its shape.
 const INDEX_PROPERTY: u32 = 0;
 const GROUPS_PROPERTY: u32 = 2;
+/// What one match of `split` or `replace` counts as against the budget.
+const WORK_PER_MATCH: usize = 16;
 
 pub(super) const TABLE: Table = &[
     ("RegExp.prototype.test", |vm, call| {
@@ -172,6 +174,7 @@ fn list_matches(vm: &mut Vm, pattern: Value, text: Text, finds_all: bool) -> Res
 }
 
 fn get_match_range(vm: &mut Vm, found: Value) -> Result<Range<usize>> {
+    vm.charge_work(WORK_PER_MATCH)?;
     let start = read_own_slot(vm, found.require_object()?, INDEX_PROPERTY)?.as_array_index().or_bail_out()?;
     Ok(start..start + vm.heap.strings.count_units(vm.heap.get_item(found, 0)?.require_text()?))
 }

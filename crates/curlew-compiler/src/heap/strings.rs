@@ -8,7 +8,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-use crate::exit::{Result, bail_out, require};
+use crate::exit::{Result, require};
 use crate::value::Text;
 
 #[derive(Clone, Default)]
@@ -18,6 +18,16 @@ pub(crate) struct Strings {
     atoms: HashTable<Text>,
     /// The bytes that the running call has read. They count against its budget.
     read_bytes: Cell<usize>,
+    /// The last result of `find_offset`, from which the next search in the same string starts.
+    last_position: Cell<Position>,
+}
+
+/// A character boundary of the string that starts at `text_start` of the buffer.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    text_start: usize,
+    unit_index: usize,
+    byte_offset: usize,
 }
 
 impl Strings {
@@ -32,6 +42,7 @@ impl Strings {
     pub(crate) fn reset(&mut self, byte_count: usize) {
         super::truncate_arena(&mut self.bytes, byte_count);
         self.read_bytes.set(0);
+        self.last_position.take();
     }
 
     #[inline(always)]
@@ -117,14 +128,23 @@ impl Strings {
         if text.is_ascii() || index == 0 {
             return Ok(index);
         }
-        let mut unit_count = 0;
-        for (offset, byte) in self.get_bytes(text).iter().chain(b" ").enumerate() {
-            if unit_count == index && count_started_units(*byte) > 0 {
-                return Ok(offset);
-            }
-            unit_count += count_started_units(*byte);
+        let (bytes, text_start) = (&self.bytes[text.get_range()], text.get_range().start);
+        let start = Some(self.last_position.get())
+            .filter(|last| last.text_start == text_start && last.byte_offset <= bytes.len())
+            .unwrap_or_default();
+        let Position { mut unit_index, mut byte_offset, .. } = start;
+        while unit_index > index {
+            byte_offset -= 1;
+            unit_index -= count_started_units(bytes[byte_offset]);
         }
-        bail_out()
+        while let Some(unit_count) = bytes.get(byte_offset).map(|byte| count_started_units(*byte))
+            && (unit_index < index || unit_count == 0)
+        {
+            (unit_index, byte_offset) = (unit_index + unit_count, byte_offset + 1);
+        }
+        self.read_bytes.set(self.read_bytes.get() + byte_offset.abs_diff(start.byte_offset));
+        self.last_position.set(Position { text_start, unit_index, byte_offset });
+        require(unit_index == index).map(|()| byte_offset)
     }
 
     /// Compares by UTF-16 code units.

@@ -21,7 +21,7 @@ use crate::value::{ObjectId, Text, Value};
 const MAX_CALL_DEPTH: usize = 100;
 const MAX_STACK_VALUES: usize = 1 << 14;
 /// The work between two readings of the clock: about 0.1 ms.
-const WORK_PER_CLOCK_CHECK: usize = 1 << 15;
+pub(crate) const WORK_PER_CLOCK_CHECK: usize = 1 << 15;
 
 /// An inline cache: what an instruction last found out about its property.
 #[derive(Clone, Copy)]

@@ -149,6 +149,44 @@ fn a_top_level_that_changes_a_builtin_gets_its_own_behavior() {
 }
 
 #[test]
+fn a_byte_order_mark_and_the_length_of_the_array_prototype_are_as_in_quickjs() {
+    crate::check_cases(
+        "",
+        &[
+            ("JSON.parse('\\ufeff' + ctx.auth.roles.length)", "!procedure_failed: SyntaxError"),
+            ("[Array.prototype.length, Object.getPrototypeOf([]).length]", "[0,0]"),
+        ],
+    );
+}
+
+#[test]
+fn splitting_and_replacing_text_that_is_not_ascii_take_linear_work() {
+    let cases = [
+        ("TEXT.split('\\n').at(-2)", r#""ö😀""#),
+        ("TEXT.split(/(\\n)/).length", "10001"),
+        ("TEXT.replace(/(ö)(😀)/g, '$2$1').slice(-4)", r#""😀ö\n""#),
+    ];
+    let mut fixture = deploy_cases("const TEXT = 'ö😀\\n'.repeat(5000);", &cases);
+    run_cases(&mut fixture, &cases);
+    // Quadratic work would spend the budget, and bail out.
+    assert_eq!(count_runs(&fixture).compiled, cases.len() as u64);
+}
+
+#[test]
+fn a_split_and_a_cron_search_notice_the_deadline() {
+    let cases = [
+        ("'a,'.repeat(5000).split(',').length", ""),
+        ("{ for (const key of 'abcde') ctx.tasks.schedule(tick, {}, { key, cron: '0 0 * 2 MON#5' }); }", ""),
+    ];
+    let mut fixture = deploy_cases("export const tick = task({ handler() {} });", &cases);
+    fixture.host.clock_step.set(std::time::Duration::from_millis(600));
+    for name in ["case0", "case1"] {
+        drop(fixture.call(name, "{}"));
+    }
+    assert_eq!(count_runs(&fixture).compiled, 0);
+}
+
+#[test]
 fn a_spent_budget_bails_out() {
     let cases = [
         ("{ const count = (depth) => depth && 1 + count(depth - 1); return count(500); }", "500"),
