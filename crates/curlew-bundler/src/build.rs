@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use rolldown::{
     AttachDebugInfo, Bundler, BundlerOptions, CodeSplittingMode, ExperimentalOptions, OutputFormat, Platform,
-    ResolveOptions, SourceMapType, StrictMode,
+    ResolveOptions, SourceMapType, StrictMode, TreeshakeOptions,
 };
-use rolldown_common::Output;
+use rolldown_common::{InlineConstOption, OptimizationOption, Output};
 use rolldown_error::{BuildDiagnostic, DiagnosticOptions, EventKind};
 
 use crate::plugin::AliasPlugin;
@@ -91,6 +91,14 @@ fn create_options(input: String, directory: &Path, target: Target) -> BundlerOpt
         format: Some(format),
         strict: Some(StrictMode::Always),
         code_splitting: Some(CodeSplittingMode::Bool(false)),
+        // Each of these three optimizations changes the result of some valid programs: see journal/bugs/bundler-optimizations.md.
+        treeshake: TreeshakeOptions::Boolean(false),
+        minify: Some(false.into()),
+        optimization: Some(OptimizationOption {
+            inline_const: Some(InlineConstOption::Bool(false)),
+            ..Default::default()
+        }),
+        keep_names: Some(true),
         sourcemap: Some(SourceMapType::Hidden),
         sourcemap_exclude_sources: Some(true),
         // Packages test this variable without checking that `process` exists.
@@ -137,8 +145,13 @@ async fn run_rolldown(
         Ok(output) => output,
         Err(errors) => return Err(create_error(errors.into_vec(), input_files)),
     };
-    // rolldown assumes that the platform supplies an unresolved package, and only warns.
-    output.warnings.retain(|warning| matches!(warning.kind(), EventKind::UnresolvedImport));
+    // rolldown only warns of an unresolved package, and of syntax that it translates inexactly.
+    output.warnings.retain(|warning| {
+        matches!(
+            warning.kind(),
+            EventKind::UnresolvedImport | EventKind::ToleratedTransform | EventKind::UnsupportedFeatureError
+        )
+    });
     if !output.warnings.is_empty() {
         return Err(create_error(output.warnings, input_files));
     }

@@ -1,6 +1,8 @@
 //! Bundles TypeScript and its npm packages into one script, without Node.
 
 mod build;
+mod lowering;
+mod normalization;
 mod packages;
 mod plugin;
 mod views;

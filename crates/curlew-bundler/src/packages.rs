@@ -1,20 +1,28 @@
-//! Adapts popular npm packages that read the clock at the top level, where that throws.
+//! Adapts popular npm packages that read the clock at the top level or in `publish`, where that fails.
 //!
-//! A fixed time for every package would be a wrong answer in one that keeps it. These files only throttle with it.
+//! A fixed time for every package would be a wrong answer in one that keeps it. These files do not keep it.
 
 use std::{fs, io};
 
-/// The files of lodash that define `shortOut`, which limits how often a wrapper function gets a `toString`.
-const LODASH_FILES: [&str; 3] = [
-    "/node_modules/lodash-es/_shortOut.js",
-    "/node_modules/lodash/_shortOut.js",
-    "/node_modules/lodash/lodash.js",
+/// lodash's `shortOut` limits how often a wrapper function gets a `toString`.
+const LODASH_EDIT: [&str; 2] = ["var stamp = nativeNow(),", "var stamp = 0,"];
+/// luxon validates a time zone by formatting the current time in it, and drops the text.
+const LUXON_EDIT: [&str; 2] = ["}).format();", "}).format(0);"];
+
+/// The end of each adapted file's path, a text in the file, and its replacement.
+const EDITS: [(&str, [&str; 2]); 6] = [
+    ("/node_modules/lodash-es/_shortOut.js", LODASH_EDIT),
+    ("/node_modules/lodash/_shortOut.js", LODASH_EDIT),
+    ("/node_modules/lodash/lodash.js", LODASH_EDIT),
+    ("/node_modules/luxon/build/es6/luxon.mjs", LUXON_EDIT),
+    ("/node_modules/luxon/build/node/luxon.js", LUXON_EDIT),
+    ("/node_modules/luxon/src/zones/IANAZone.js", LUXON_EDIT),
 ];
 
 /// Returns the adapted code of the module `id`, or `None` if it needs no change.
 pub(crate) fn load_adapted_package(id: &str) -> io::Result<Option<String>> {
-    if !LODASH_FILES.iter().any(|suffix| id.ends_with(suffix)) {
+    let Some((_, [text, replacement])) = EDITS.iter().find(|(suffix, _)| id.ends_with(suffix)) else {
         return Ok(None);
-    }
-    Ok(Some(fs::read_to_string(id)?.replace("var stamp = nativeNow(),", "var stamp = 0,")))
+    };
+    Ok(Some(fs::read_to_string(id)?.replace(text, replacement)))
 }

@@ -1,13 +1,20 @@
-//! Resolves the imports that the file system does not: aliases, and the embedded `@curlew/server`.
+//! The hooks into rolldown: they resolve aliases and the embedded `@curlew/server`, and prepare each module.
 
 use std::borrow::Cow;
 
+use oxc::span::SourceType;
 use rolldown::ModuleType;
 use rolldown::plugin::{
     HookLoadArgs, HookLoadOutput, HookLoadReturn, HookResolveIdArgs, HookResolveIdOutput,
-    HookResolveIdReturn, HookUsage, Plugin, PluginContext, SharedLoadPluginContext,
+    HookResolveIdReturn, HookTransformArgs, HookTransformAstArgs, HookTransformAstReturn,
+    HookTransformOutput, HookTransformReturn, HookUsage, Plugin, PluginContext, SharedLoadPluginContext,
+    SharedTransformPluginContext,
 };
+use rolldown_common::RUNTIME_MODULE_KEY;
+use string_wizard::{Hires, SourceMapOptions};
 
+use crate::lowering::lower_declarations;
+use crate::normalization::normalize_program;
 use crate::packages::load_adapted_package;
 
 macro_rules! embed_modules {
@@ -38,6 +45,10 @@ const SERVER_MODULES: &[(&str, &str)] = embed_modules!(
     "testing-registry",
     "types"
 );
+
+/// rolldown's `require` returns the partial exports of a module that has thrown. Node runs that module again.
+const REQUIRE_TEXT: &str = "mod || (cb((mod = { exports: {} }).exports, mod), cb = null)";
+const RETRYING_REQUIRE_TEXT: &str = "mod || (() => { try { cb((mod = { exports: {} }).exports, mod); cb = null; } finally { if (cb) mod = null; } })()";
 
 /// A rolldown plugin that maps import specifiers to module ids, and loads the embedded modules.
 #[derive(Debug)]
@@ -94,7 +105,42 @@ impl Plugin for AliasPlugin {
         }))
     }
 
+    async fn transform(
+        &self,
+        _: SharedTransformPluginContext,
+        args: &HookTransformArgs<'_>,
+    ) -> HookTransformReturn {
+        let source_type = match args.module_type {
+            ModuleType::Ts => SourceType::ts(),
+            ModuleType::Tsx => SourceType::tsx(),
+            _ if args.id == RUNTIME_MODULE_KEY => {
+                let code = args.code.replace(REQUIRE_TEXT, RETRYING_REQUIRE_TEXT);
+                return Ok(Some(HookTransformOutput { code: Some(code), ..Default::default() }));
+            }
+            _ => return Ok(None),
+        };
+        Ok(lower_declarations(args.code, source_type).map(|output| {
+            let options =
+                SourceMapOptions { source: args.id.into(), hires: Hires::Boundary, include_content: false };
+            HookTransformOutput {
+                code: Some(output.to_string()),
+                map: output.source_map(options).into(),
+                ..Default::default()
+            }
+        }))
+    }
+
+    async fn transform_ast(
+        &self,
+        _: &PluginContext,
+        mut args: HookTransformAstArgs<'_>,
+    ) -> HookTransformAstReturn {
+        let is_json = *args.module_type == ModuleType::Json;
+        args.ast.program.with_mut(|fields| normalize_program(fields.allocator, fields.program, is_json));
+        Ok(args.ast)
+    }
+
     fn register_hook_usage(&self) -> HookUsage {
-        HookUsage::ResolveId | HookUsage::Load
+        HookUsage::ResolveId | HookUsage::Load | HookUsage::Transform | HookUsage::TransformAst
     }
 }

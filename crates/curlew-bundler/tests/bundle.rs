@@ -70,6 +70,11 @@ fn errors_name_the_file_and_line() {
     check_error("export { two } from './other';", &["app.ts:1:", "two"]);
     check_error("export { nothing } from '@curlew/server';", &["app.ts:1:", "nothing"]);
     check_error("\nexport const a = await 1;", &["app.ts:2:", "await"]);
+    check_error("enum A {\nB,\n}\nexport * from './missing';", &["app.ts:4:", "./missing"]);
+    check_error(
+        "\nimport defer * as other from './other'; export const a = other.one;",
+        &["app.ts:2:", "defer"],
+    );
 }
 
 #[test]

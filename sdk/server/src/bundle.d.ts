@@ -2,6 +2,10 @@
 
 declare module "curlew:application" {}
 
-declare function curlewRegisterApplication(application: object): void;
+declare const curlewRegisterApplication: {
+  (application: object): void;
+  /** Returns and clears the first error for reading the time, `crypto` or `ctx` outside a call. Release 0.4.0 lacks it. */
+  readonly takeFailure?: () => Error | undefined;
+};
 
 declare module "curlew:tests" {}

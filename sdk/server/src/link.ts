@@ -8,6 +8,12 @@ import { mapRows, type PublishedRow } from "./publish.js";
 /** The version of the object that `linkApplication` returns. Bundles are stored, so they outlive a release. */
 const BUNDLE_FORMAT_VERSION = 1;
 
+/**
+ * Reading the time or `crypto` at the top level or in `publish` fails even if the code catches the error. A package that
+ * catches it would go on with a wrong conclusion, such as that a time zone does not exist.
+ */
+const takeFailure = curlewRegisterApplication.takeFailure ?? (() => undefined);
+
 /** Returns the declarations among `exports` with their names. Other exports are ignored. */
 export function linkApplication(exports: object): object {
   const names = new Map<Declaration, string>();
@@ -24,11 +30,17 @@ export function linkApplication(exports: object): object {
       { handler },
     ]),
   );
-  const publisher = { handler: (_: unknown, rows: PublishedRow[]) => mapRows(declarations, names, rows) };
+  const publisher = {
+    handler: (_: unknown, rows: PublishedRow[]) => mapRows(declarations, names, rows, takeFailure),
+  };
   return {
     formatVersion: BUNDLE_FORMAT_VERSION,
     declarations: { ...declarations, ...Object.fromEntries(callbacks), "(publish)": publisher },
     AppError,
-    describe: () => describeApplication(names),
+    describe() {
+      const failure = takeFailure();
+      if (failure) throw failure;
+      return describeApplication(names);
+    },
   };
 }

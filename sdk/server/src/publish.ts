@@ -37,12 +37,14 @@ export type PublishedRow = [tableName: string, row: never, isPrevious: boolean];
 
 /**
  * Returns the `[room, key, view]` list of each row, as `Transaction::publish_changes` reads it. It is `null` for a
- * previous value that `publish` throws for, which was stored before that function was deployed.
+ * previous value that `publish` throws for, which was stored before that function was deployed. An error that
+ * `publish` caught, and that `takeFailure` returns, is thrown for any row.
  */
 export function mapRows(
   declarations: { readonly [name: string]: Declaration },
   names: ReadonlyMap<Declaration, string>,
   rows: readonly PublishedRow[],
+  takeFailure: () => Error | undefined,
 ): unknown[] {
   const mapRow = (tableName: string, row: never): unknown[] => {
     const result = (declarations[tableName] as Table).publish?.(row) ?? [];
@@ -55,12 +57,19 @@ export function mapRows(
       return [names.get(target.room), target.key ?? null, target.view ?? null];
     });
   };
+  // A node of release 0.4.0 accepts a top level that leaves a failure.
+  takeFailure();
   return rows.map(([tableName, row, isPrevious]) => {
+    let targets: unknown[];
     try {
-      return mapRow(tableName, row);
+      targets = mapRow(tableName, row);
     } catch (error) {
+      takeFailure();
       if (isPrevious) return null;
       throw error;
     }
+    const failure = takeFailure();
+    if (failure) throw failure;
+    return targets;
   });
 }

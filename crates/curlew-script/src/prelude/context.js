@@ -11,6 +11,8 @@
   // Restoring the snapshot clears these after each call.
   let roles;
   let claims;
+  /** The first error for something that is not available where it was used, such as the time at the top level. */
+  let failure;
 
   // It lists no names, so that logging or serializing `ctx` reveals nothing.
   const env = new Proxy(Object.freeze(Object.create(null)), {
@@ -71,6 +73,7 @@
     createError(code, message, detail) {
       const error = Object.assign(new Error(detail), { code });
       systemErrors.set(error, ["system", code, message, detail]);
+      if (code === "procedure_failed") failure ??= error;
       return error;
     },
 
@@ -95,6 +98,12 @@
   globalThis.curlewRegisterApplication = (application) => {
     delete globalThis.curlewRegisterApplication;
     prelude.application = application;
+  };
+  // The bundle decides whether a caught failure counts, so that a stored one runs as it did when it was deployed.
+  globalThis.curlewRegisterApplication.takeFailure = () => {
+    const error = failure;
+    failure = undefined;
+    return error;
   };
   return prelude;
 });

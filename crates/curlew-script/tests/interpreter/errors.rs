@@ -99,6 +99,17 @@ fn a_bad_top_level_refuses_the_deploy() {
         ("\nexport const a = t.ref({}, { onDelete: 1 });", "onDelete of t.ref", "app.ts:2:"),
         ("\nexport const loadedAt = Date.now();", "only inside a call", "app.ts:2:"),
         ("\nexport const secret = crypto.randomUUID();", "only inside a call", "app.ts:2:"),
+        ("\ntry { Date.now(); } catch {}", "only inside a call", "app.ts:2:"),
+        (
+            "\n(async () => { await 1; crypto.randomUUID(); })().catch(() => {});",
+            "only inside a call",
+            "app.ts:2:",
+        ),
+        (
+            "enum A {\nB = 1,\n} namespace A {\nexport const c = 1; throw new Error('broken'); }",
+            "broken",
+            "app.ts:4:31",
+        ),
         ("export const a = query({ handler() {} }); export const b = a;", "exported as a and b", ""),
         ("export const a = query({ args: { b: t.float().default(NaN) }, handler() {} });", "NaN", ""),
         ("for (;;);", "limit of 1000 ms", ""),
@@ -153,4 +164,22 @@ fn a_call_that_leaves_asynchronous_work_behind_fails() {
     let mut fixture = Fixture::create_empty();
     fixture.host.clock_step.set(std::time::Duration::from_millis(50));
     assert!(fixture.deploy_source(endless_chain).unwrap_err().message.contains("limit of 1000 ms"));
+}
+
+#[test]
+fn publish_rejects_the_call_even_if_it_catches_the_error_for_reading_the_time() {
+    let declarations = "export const day = room({ key: t.string() });
+        function findDay({ id }) { try { return String(id === 1 ? 0 : Date.now()); } catch { return 'invalid'; } }
+        export const jobs = table({ id: t.int() }, { primaryKey: 'id', publish: (row) => publishTo(day, findDay(row)) });";
+    crate::check_cases(
+        declarations,
+        &[
+            (
+                "ctx.db.insert(jobs, { id: 2 }).id",
+                "!procedure_failed: the time, crypto and ctx are available only inside",
+            ),
+            ("ctx.db.insert(jobs, { id: 1 }).id", "1"),
+            ("ctx.db.count(jobs)", "1"),
+        ],
+    );
 }

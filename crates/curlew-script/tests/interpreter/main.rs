@@ -1,6 +1,7 @@
 //! Runs TypeScript applications through the bundler, the interpreter and an in-memory store.
 
 mod builtins;
+mod bundling;
 mod compiled;
 mod context;
 mod differential;

@@ -35,6 +35,7 @@ fn a_top_level_that_detects_a_newer_global_still_loads() {
             "seed",
             "3",
         ),
+        ("let hasClock = true; try { Date.now(); } catch { hasClock = false; }", "hasClock", "false"),
         ("", "[typeof Intl, typeof URL]", r#"["object","function"]"#),
     ] {
         check_result(store_application(top_level, expression).call("read", "{}"), expected, top_level);

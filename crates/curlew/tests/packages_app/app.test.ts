@@ -1,5 +1,5 @@
 import { expect, test } from "@curlew/server/testing";
-import { computeTotals, createIds, findCells, formatTimes, validateOrder } from "./app";
+import { addJob, computeTotals, createIds, findCells, formatTimes, validateOrder } from "./app";
 
 test("zod validates a URL", (app) => {
   expect(app.query(validateOrder, { callback: "https://example.com/hook?id=1" })).toBe(true);
@@ -22,6 +22,10 @@ test("luxon and date-fns see cluster time and time zones", (app) => {
     "unsupported zone",
     "Monday 2030-01-07",
   ]);
+});
+
+test("luxon knows time zones at the top level and in publish", (app) => {
+  expect(app.mutate(addJob)).toEqual(["1970-01-01", "1970-01-02"]);
 });
 
 test("h3-js finds cells", (app) => {

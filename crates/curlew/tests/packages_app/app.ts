@@ -1,6 +1,6 @@
 // Popular npm packages, each used in a procedure. `scripts/test` installs them, and runs `curlew test` here.
 
-import { mutation, query, t } from "@curlew/server";
+import { mutation, publishTo, query, room, t, table } from "@curlew/server";
 import { addBusinessDays, format } from "date-fns";
 import Decimal from "decimal.js";
 import { cellToParent, gridDisk, latLngToCell } from "h3-js";
@@ -29,6 +29,27 @@ export const formatTimes = query({
     DateTime.now().setZone("Mars/Olympus").invalidReason,
     format(addBusinessDays(new Date(), 4), "EEEE yyyy-MM-dd"),
   ],
+});
+
+const getTokyoDate = (timeMs: number) =>
+  DateTime.fromMillis(timeMs, { zone: "Asia/Tokyo" }).toISODate() ?? "invalid";
+const FIRST_DATE = getTokyoDate(0);
+
+export const day = room({ key: t.string() });
+export const jobs = table(
+  { id: t.int(), dueMs: t.int() },
+  {
+    primaryKey: "id",
+    publish({ dueMs }) {
+      const { isValid } = DateTime.fromMillis(dueMs, { zone: "Europe/Berlin" });
+      if (!isValid) throw new RangeError("luxon does not know Europe/Berlin");
+      return publishTo(day, getTokyoDate(dueMs));
+    },
+  },
+);
+
+export const addJob = mutation({
+  handler: (ctx) => [FIRST_DATE, getTokyoDate(ctx.db.insert(jobs, { id: 1, dueMs: 20 * 3_600_000 }).dueMs)],
 });
 
 export const findCells = query({

@@ -1,6 +1,6 @@
 // Evaluates an expression, and describes its value in text that every correct engine agrees on.
 
-function describeValue(value, ancestors = []) {
+export function describeValue(value, ancestors = []) {
   if (typeof value === "string") return JSON.stringify(value);
   if (Object.is(value, -0)) return "-0";
   if (Object(value) !== value) return `${typeof value} ${String(value)}`;

@@ -1,26 +1,7 @@
 // `node generate.js SEED COUNT` prints a JSON array of random expressions, each with the value that Node computes.
 
 import { evaluateExpression } from "./evaluate.js";
-import { LITERALS, PRODUCTIONS } from "./grammar.js";
+import { generateExpression } from "./random.js";
 
-const MAX_DEPTH = 3;
-const ROOT_TYPES = Object.keys(PRODUCTIONS).filter((type) => type !== "pattern");
-const [seed, count] = process.argv.slice(2).map(Number);
-
-let state = seed;
-/** Draws with a linear congruential generator, whose high bits are the most random. */
-function pickItem(items) {
-  state = (Math.imul(state, 1664525) + 1013904223) >>> 0;
-  return items[Math.floor((state / 2 ** 32) * items.length)];
-}
-
-function generateText(type, depth) {
-  const [literals, productions] = [LITERALS[type], PRODUCTIONS[type]];
-  const isLiteral = literals && (!productions || depth <= 0);
-  const expandType = (_, name) => generateText(name, depth - pickItem([1, 1, MAX_DEPTH]));
-  const text = isLiteral ? pickItem(literals) : pickItem(productions).replace(/<([a-zA-Z]+)>/g, expandType);
-  return ROOT_TYPES.includes(type) ? `(${text})` : text;
-}
-
-const expressions = Array.from({ length: count }, () => generateText(pickItem(ROOT_TYPES), MAX_DEPTH));
+const expressions = Array.from({ length: Number(process.argv[3]) }, generateExpression);
 console.log(JSON.stringify(expressions.map((expression) => [expression, evaluateExpression(expression)])));
