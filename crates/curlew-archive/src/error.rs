@@ -19,6 +19,22 @@ pub enum ArchiveError {
         /// The check that failed.
         reason: String,
     },
+    /// Reads of one file fail repeatedly while the target answers, as on a bad sector.
+    #[error("the file {location} is unreadable: {reason}")]
+    Unreadable {
+        /// The file, with the target.
+        location: String,
+        /// The store's error.
+        reason: String,
+    },
+    /// A newer release wrote an intact file.
+    #[error("cannot read {location}: {reason}; run the newer release")]
+    UnknownVersion {
+        /// The file, with the target.
+        location: String,
+        /// It names both versions.
+        reason: String,
+    },
     /// The target is no archive of this release.
     #[error("{0}")]
     InvalidTarget(String),
@@ -28,6 +44,22 @@ pub enum ArchiveError {
     /// No timeline, or more than one, has the requested point.
     #[error("{0}")]
     Point(String),
+}
+
+impl ArchiveError {
+    /// Returns whether one file is unusable. Another file may stand in for it, but it is no proof that a file is unneeded.
+    pub fn is_file_failure(&self) -> bool {
+        matches!(self, Self::Damaged { .. } | Self::Unreadable { .. })
+    }
+}
+
+/// Why the contents of a file were refused.
+#[derive(Debug, PartialEq, Eq)]
+pub enum DecodeError {
+    /// They are not what was written.
+    Damaged(String),
+    /// They are intact, and of a newer format.
+    UnknownVersion(String),
 }
 
 pub(crate) type Result<T> = std::result::Result<T, ArchiveError>;

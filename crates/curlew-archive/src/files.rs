@@ -10,6 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use crate::error::DecodeError;
+
 const MAGIC: &[u8; 8] = b"CURLEWAR";
 const FORMAT_VERSION: u32 = 1;
 
@@ -55,15 +57,16 @@ pub fn encode_file(path: &str, value: &impl Serialize) -> Vec<u8> {
 }
 
 /// Decodes the result of [`encode_file`], or says which check failed.
-pub fn decode_file<T: DeserializeOwned>(path: &str, bytes: &[u8]) -> Result<T, String> {
+pub fn decode_file<T: DeserializeOwned>(path: &str, bytes: &[u8]) -> Result<T, DecodeError> {
     let (version, payload) = (bytes.split_last_chunk())
         .filter(|(covered, checksum)| compute_checksum(path, covered) == **checksum)
         .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
-        .ok_or("its checksum does not match its contents and name")?;
+        .ok_or_else(|| DecodeError::Damaged("its checksum does not match its contents and name".into()))?;
     match u32::from_le_bytes(*version) {
-        FORMAT_VERSION => postcard::from_bytes(payload).map_err(|error| format!("it is malformed: {error}")),
-        version => Err(format!(
+        FORMAT_VERSION => postcard::from_bytes(payload)
+            .map_err(|error| DecodeError::Damaged(format!("it is malformed: {error}"))),
+        version => Err(DecodeError::UnknownVersion(format!(
             "it has format version {version}, and this release reads only version {FORMAT_VERSION}"
-        )),
+        ))),
     }
 }

@@ -3,8 +3,10 @@
 //! A *timeline* holds consecutive records of one history, with its bases. A gap in the log, a recovery, a restore and a
 //! rollback each start the next timeline. `docs/internals/storage-format.md` describes the files, and `journal/archive.md` the design.
 
+mod checked;
 mod error;
 mod files;
+mod identity;
 mod lock;
 mod names;
 mod plan;
@@ -17,14 +19,14 @@ mod store;
 mod tests;
 mod timeline;
 
-pub use error::ArchiveError;
+pub use error::{ArchiveError, DecodeError};
 pub use files::{BaseFile, HeadFile, LogFile, decode_file, encode_file};
 pub use lock::WriterLock;
 pub use names::{BaseName, LogName, TimelineName, format_range_path};
 pub use plan::{RestorePlan, plan_restore};
 pub use point::{Point, format_time};
-pub use prune::prune_archive;
-pub use scrub::scrub_newest_point;
+pub use prune::{Cutoff, PrunePlan, plan_prune};
+pub use scrub::{ArchivePosition, Defect, LogRecords, Scrubber};
 pub use sharing::RangePaths;
 pub use store::{Store, Target};
 pub use timeline::{Timeline, list_timelines};

@@ -6,6 +6,8 @@ use curlew_types::{Branch, Cursor, Epoch, Seq};
 
 pub(crate) const TIMELINES_DIRECTORY: &str = "timelines";
 pub(crate) const RANGES_DIRECTORY: &str = "ranges";
+/// Follows a base's name in that of an empty file, which says that the base does not lead to its timeline's end.
+pub(crate) const BROKEN_SUFFIX: &str = ".broken";
 
 /// Returns the path of the range file with this hash. All bases share those files.
 pub fn format_range_path(file_hash: u128) -> String {
@@ -73,6 +75,11 @@ impl TimelineName {
     /// Returns the path of one of its [`BaseFile`](crate::BaseFile)s.
     pub fn format_base_path(&self, name: &BaseName) -> String {
         format!("{}/{name}", self.format_bases_directory())
+    }
+
+    /// Returns the path of the empty file that marks the base `name` as not leading to the timeline's end.
+    pub fn format_broken_mark_path(&self, name: &BaseName) -> String {
+        self.format_base_path(name) + BROKEN_SUFFIX
     }
 
     /// Returns the path of one of its [`LogFile`](crate::LogFile)s.

@@ -42,6 +42,15 @@ pub fn plan_restore(
     until: Option<Point>,
     number: Option<u32>,
 ) -> Result<RestorePlan> {
+    if let (None, None, [.., _, newest]) = (until, number, timelines)
+        && newest.bases.is_empty()
+    {
+        return Err(ArchiveError::Point(format!(
+            "the newest timeline has no complete base, so the cluster's last writes cannot be restored; \
+             choose an earlier timeline with --timeline{}",
+            format_timelines(&Vec::from_iter(timelines))
+        )));
+    }
     let is_candidate = |timeline: &&Timeline| {
         number.is_none_or(|number| timeline.name.number == number)
             && covers_point(timeline, until.unwrap_or(Point::Seq(timeline.end.seq)))
@@ -82,6 +91,11 @@ pub fn plan_restore(
 }
 
 impl RestorePlan {
+    /// Plans the restore of record `end_seq` of `timeline` from `base`, whatever a listing shows.
+    pub(crate) fn from_base(timeline: TimelineName, base: BaseName, end_seq: Seq) -> Self {
+        Self { timeline, bases: vec![base], until: Point::Seq(end_seq), end_seq }
+    }
+
     /// Returns the log files that lead from `base` to the point. They may overlap, and the last may pass the point.
     pub async fn list_log_files(&self, store: &Store, base: &BaseName) -> Result<Vec<LogName>> {
         let last_seq = if let Point::Seq(seq) = self.until { seq } else { self.end_seq };
@@ -103,10 +117,22 @@ impl RestorePlan {
         if reached_seq >= last_seq {
             return Ok(logs);
         }
-        let pattern =
-            format!("{}/{}-*", self.timeline.format_log_directory(), LogName::format_offset(missing_seq));
+        store.check_available().await?;
+        Err(self.timeline.create_hole_error(store, reached_seq, missing_seq))
+    }
+}
+
+impl TimelineName {
+    /// Returns the error for the lack of the log files after record `reached_seq`, through record `missing_seq`.
+    pub(crate) fn create_hole_error(
+        &self,
+        store: &Store,
+        reached_seq: Seq,
+        missing_seq: Seq,
+    ) -> ArchiveError {
+        let pattern = format!("{}/{}-*", self.format_log_directory(), LogName::format_offset(missing_seq));
         let reason =
             format!("it is missing, so the archive lacks records {} to {missing_seq}", reached_seq.next());
-        Err(store.create_damage_error(&pattern, reason))
+        store.create_damage_error(&pattern, reason)
     }
 }

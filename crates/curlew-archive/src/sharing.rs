@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::error::{ArchiveError, Result};
+use crate::error::Result;
 use crate::files::BaseFile;
 use crate::lock::WriterLock;
 use crate::names::{RANGES_DIRECTORY, format_range_path, parse_range_name};
@@ -31,7 +31,7 @@ impl RangePaths {
             .find_map(|timeline| Some(timeline.name.format_base_path(timeline.bases.last()?)));
         if let Some(path) = newest_path {
             match store.read_file::<BaseFile>(&path).await {
-                Err(ArchiveError::Damaged { .. }) => {}
+                Err(error) if error.is_file_failure() => {}
                 base => base?.file_hashes.iter().for_each(|hash| _ = paths.unreferenced_hashes.remove(hash)),
             }
         }

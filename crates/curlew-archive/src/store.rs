@@ -13,13 +13,10 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 
 use crate::error::{ArchiveError, Result};
-use crate::files::{decode_file, encode_file};
-use crate::names::RANGES_DIRECTORY;
+use crate::names::{TIMELINES_DIRECTORY, TimelineName};
 
 /// Marks a target as an archive. Its contents are only for people.
 const MARKER_PATH: &str = "curlew-archive";
@@ -71,6 +68,13 @@ pub struct Store {
     objects: Arc<dyn ObjectStore>,
 }
 
+pub(crate) struct ListedFile {
+    pub name: String,
+    pub size_bytes: u64,
+    /// By the store's clock.
+    pub written_at_ms: u64,
+}
+
 /// Reads the endpoint, the region and the credentials from the `AWS_*` variables.
 fn connect_to_s3(bucket: &str, prefix: &Path) -> object_store::Result<Arc<dyn ObjectStore>> {
     #[allow(deprecated, reason = "the alternative with post-quantum key exchange needs cmake to build")]
@@ -111,7 +115,9 @@ impl Store {
         if names.iter().any(|name| name == MARKER_PATH) {
             return Ok(store);
         }
-        if let Some(name) = names.iter().find(|name| *name != "lost+found") {
+        if let Some(name) = names.iter().find(|name| *name != "lost+found")
+            && !store.has_timelines().await?
+        {
             let message =
                 format!("{target} is neither empty nor an archive: it holds {name:?}; choose a new target");
             return Err(ArchiveError::InvalidTarget(message));
@@ -120,9 +126,39 @@ impl Store {
         Ok(store)
     }
 
-    /// Returns whether the target is an archive.
+    /// Returns whether the target is an archive, which it stays if its marker is deleted or unreadable.
     pub async fn is_archive(&self) -> Result<bool> {
-        Ok(self.read_optional_bytes(MARKER_PATH).await?.is_some())
+        match self.has_marker().await {
+            Ok(true) => Ok(true),
+            result => Ok(self.has_timelines().await? || result?),
+        }
+    }
+
+    async fn has_marker(&self) -> Result<bool> {
+        // The body is not read, so a bad sector in it has no effect.
+        match self.objects.get(&MARKER_PATH.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            result => result.map(|_| true).map_err(self.convert_error(MARKER_PATH)),
+        }
+    }
+
+    async fn has_timelines(&self) -> Result<bool> {
+        Ok(self
+            .list_directory(TIMELINES_DIRECTORY)
+            .await?
+            .iter()
+            .any(|name| TimelineName::parse(name).is_some()))
+    }
+
+    /// Fails unless the target answers and holds the archive. Only then does a failed read say something about its file.
+    pub(crate) async fn check_available(&self) -> Result<()> {
+        // A write can create a timeline's directory again, as on the mount point of a volume that has gone.
+        let is_available = match self.target {
+            Target::Directory(_) => self.has_marker().await?,
+            Target::S3 { .. } => self.is_archive().await?,
+        };
+        let (location, reason) = (self.target.to_string(), format!("its file {MARKER_PATH} has disappeared"));
+        if is_available { Ok(()) } else { Err(ArchiveError::Store { location, reason }) }
     }
 
     /// Returns the target.
@@ -130,7 +166,7 @@ impl Store {
         &self.target
     }
 
-    fn format_location(&self, path: &str) -> String {
+    pub(crate) fn format_location(&self, path: &str) -> String {
         format!("{}/{path}", self.target.to_string().trim_end_matches('/'))
     }
 
@@ -151,39 +187,13 @@ impl Store {
         }
     }
 
-    /// Reads the file at `path`, which counts as damaged if it is missing. A copy stands in for a missing range file.
-    pub async fn read_bytes(&self, path: &str) -> Result<Bytes> {
-        let mut bytes = self.read_optional_bytes(path).await?;
-        if bytes.is_none()
-            && let Some((RANGES_DIRECTORY, name)) = path.split_once('/')
-            && let Some(copy) =
-                self.list_directory(RANGES_DIRECTORY).await?.iter().find(|copy| copy.starts_with(name))
-        {
-            bytes = self.read_optional_bytes(&format!("{RANGES_DIRECTORY}/{copy}")).await?;
-        }
-        bytes.ok_or_else(|| self.create_damage_error(path, "it is missing"))
-    }
-
-    /// Reads and verifies what [`Self::write_file`] wrote.
-    pub async fn read_file<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        decode_file(path, &self.read_bytes(path).await?)
-            .map_err(|reason| self.create_damage_error(path, reason))
-    }
-
     /// Creates or replaces the file at `path`.
     pub async fn write_bytes(&self, path: &str, bytes: Bytes) -> Result<()> {
-        // `object_store` would create the directories again, as on the mount point of a volume that has gone.
-        if path != MARKER_PATH && matches!(self.target, Target::Directory(_)) && !self.is_archive().await? {
-            let (location, reason) =
-                (self.target.to_string(), format!("its file {MARKER_PATH} has disappeared"));
-            return Err(ArchiveError::Store { location, reason });
+        // `object_store` would create the directories again.
+        if path != MARKER_PATH && matches!(self.target, Target::Directory(_)) {
+            self.check_available().await?;
         }
         self.objects.put(&path.into(), bytes.into()).await.map(drop).map_err(self.convert_error(path))
-    }
-
-    /// Creates or replaces the file at `path`, with a checksum.
-    pub async fn write_file(&self, path: &str, value: &impl Serialize) -> Result<()> {
-        self.write_bytes(path, encode_file(path, value).into()).await
     }
 
     /// Creates an empty file at `path`, and returns false if one exists.
@@ -205,19 +215,26 @@ impl Store {
         Ok(names)
     }
 
-    /// Returns the sorted names and the sizes of the files in `directory` whose names sort after `offset`.
-    pub(crate) async fn list_files_after(&self, directory: &str, offset: &str) -> Result<Vec<(String, u64)>> {
-        let objects =
-            self.objects.list_with_offset(Some(&directory.into()), &format!("{directory}/{offset}").into());
-        let files =
-            objects.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
+    /// Returns the files in `directory` whose names sort after `offset`, in the order of their names.
+    pub(crate) async fn list_files_after(&self, directory: &str, offset: &str) -> Result<Vec<ListedFile>> {
+        let objects = match offset {
+            "" => self.objects.list(Some(&directory.into())),
+            _ => self
+                .objects
+                .list_with_offset(Some(&directory.into()), &format!("{directory}/{offset}").into()),
+        };
+        let files = objects.map_ok(|ObjectMeta { location, size, last_modified, .. }| ListedFile {
+            name: location.filename().unwrap_or_default().to_owned(),
+            size_bytes: size,
+            written_at_ms: last_modified.timestamp_millis().try_into().unwrap_or(0),
+        });
         let mut files: Vec<_> = files.try_collect().await.map_err(self.convert_error(directory))?;
-        files.sort_unstable();
+        files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
         Ok(files)
     }
 
     /// Removes those of the files at `paths` that exist.
-    pub(crate) async fn remove_files(&self, paths: Vec<String>) -> Result<()> {
+    pub async fn remove_files(&self, paths: Vec<String>) -> Result<()> {
         let mut results = self.objects.delete_stream(stream::iter(paths).map(|path| Ok(path.into())).boxed());
         while let Some(result) = results.next().await {
             match result {

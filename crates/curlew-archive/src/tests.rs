@@ -1,8 +1,12 @@
 //! Plans, pruning and locks on archives in a temporary directory.
 
-use curlew_protocol::admin::BackupSummary;
-use curlew_storage::{CheckpointStore, Manifest, MemoryDisk};
-use curlew_types::{Branch, Epoch, Seq};
+use std::cell::RefCell;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use curlew_protocol::admin::{BackupSummary, LogHead};
+use curlew_storage::{CheckpointStore, Manifest, MemoryDisk, RangeInfo};
+use curlew_types::{Branch, Cursor, EndedBranches, Epoch, Seq};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -17,6 +21,25 @@ fn create_timeline_name(number: u32) -> TimelineName {
     TimelineName { number, cluster_id: 7, epoch: Epoch(number.into()), branch: Branch::FIRST }
 }
 
+/// Returns the only range of tree `number`, and its file.
+fn create_range(number: u64) -> (RangeInfo, Bytes) {
+    let contents = Bytes::from(format!("range {number}"));
+    let file_hash = u128::from_be_bytes(blake3::hash(&contents).as_bytes().as_chunks().0[0]);
+    let file_bytes = contents.len() as u64;
+    (
+        RangeInfo { tree: number as u32, start_key: Bytes::new(), file_hash, file_bytes, entries_hash: 0 },
+        contents,
+    )
+}
+
+/// Prunes while every file is old by the local clock.
+async fn prune_archive(store: &Store, lock: &WriterLock, cluster_time_ms: u64) -> Result<(), ArchiveError> {
+    match plan_prune(store, Cutoff { cluster_time_ms, local_time_ms: u64::MAX }).await? {
+        Some(plan) => plan.remove_files(store, lock).await,
+        None => Ok(()),
+    }
+}
+
 impl Fixture {
     async fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
@@ -28,19 +51,46 @@ impl Fixture {
     async fn add_base(&self, number: u32, seq: u64, time_ms: u64, copied_at_ms: u64) {
         let name = BaseName { seq: Seq(seq), time_ms, copied_at_ms, branch: Branch::FIRST };
         let summary = BackupSummary { seq: Seq(seq), time_ms, state_hash: String::new() };
-        let manifest =
-            Manifest { index: Default::default(), metadata: Default::default(), ranges: Vec::new() };
+        let ranges = [0, copied_at_ms].map(create_range);
         let checkpoints = CheckpointStore::new(MemoryDisk::new(0).to_shared());
-        checkpoints.commit_manifest(manifest).unwrap();
-        let file = BaseFile {
-            summary,
-            manifest: checkpoints.get_current().unwrap().get_encoded_manifest().clone(),
-            file_hashes: vec![0, copied_at_ms.into()],
-        };
-        for hash in &file.file_hashes {
-            self.store.write_bytes(&format_range_path(*hash), Default::default()).await.unwrap();
+        for (range, contents) in &ranges {
+            self.store.write_bytes(&format_range_path(range.file_hash), contents.clone()).await.unwrap();
+            checkpoints.store_range(range, contents).unwrap();
         }
+        let ranges = Vec::from(ranges.map(|(range, _)| range));
+        let file_hashes = ranges.iter().map(|range| range.file_hash).collect();
+        checkpoints
+            .commit_manifest(Manifest { index: Default::default(), metadata: Default::default(), ranges })
+            .unwrap();
+        let manifest = checkpoints.get_current().unwrap().get_encoded_manifest();
+        let file = BaseFile { summary, manifest, file_hashes };
         self.store.write_file(&create_timeline_name(number).format_base_path(&name), &file).await.unwrap();
+    }
+
+    fn get_path(&self, path: &str) -> PathBuf {
+        self.directory.path().join(path)
+    }
+
+    fn get_range_path(&self, number: u64) -> PathBuf {
+        self.get_path(&format_range_path(create_range(number).0.file_hash))
+    }
+
+    /// Returns the path of base `base_index` of timeline 1.
+    async fn get_base_path(&self, base_index: usize) -> PathBuf {
+        let timeline = list_timelines(&self.store).await.unwrap().remove(0);
+        self.get_path(&timeline.name.format_base_path(&timeline.bases[base_index]))
+    }
+
+    async fn count_files(&self) -> usize {
+        let ranges = self.store.list_files_after("ranges", "").await.unwrap();
+        ranges.len() + self.store.list_files_after("timelines", "").await.unwrap().len()
+    }
+
+    async fn scrub_newest_point(&self) -> Result<(), ArchiveError> {
+        let Timeline { name, bases, end, .. } = list_timelines(&self.store).await?.pop().unwrap();
+        Scrubber { store: &self.store, max_bytes_per_s: None }
+            .check_point(name, bases[bases.len() - 1], end.seq)
+            .await
     }
 
     async fn add_log(&self, number: u32, first_seq: u64, last_seq: u64, last_time_ms: u64) {
@@ -146,6 +196,7 @@ async fn a_seq_of_two_histories_is_ambiguous_and_a_gap_is_not_covered() {
     fixture.add_base(2, 25, 250, 1000).await;
     fixture.add_log(2, 26, 35, 1100).await;
     fixture.add_base(3, 90, 2000, 2000).await;
+    assert_eq!(fixture.plan_point(None, None).await, Ok((3, 90, vec![])));
     fixture.add_log(4, 101, 110, 3000).await;
     fixture.assert_refused(create_seq_point(33), "ambiguous").await;
     fixture.assert_refused(create_seq_point(50), "does not cover").await;
@@ -154,7 +205,8 @@ async fn a_seq_of_two_histories_is_ambiguous_and_a_gap_is_not_covered() {
     assert_eq!(fixture.plan_point(create_seq_point(33), Some(1)).await, Ok((1, 30, vec![40])));
     assert_eq!(fixture.plan_point(create_seq_point(33), Some(2)).await, Ok((2, 25, vec![35])));
     assert_eq!(fixture.plan_point(create_time_point(350), None).await, Ok((1, 30, vec![40])));
-    assert_eq!(fixture.plan_point(None, None).await, Ok((3, 90, vec![])));
+    fixture.assert_refused(None, "choose an earlier timeline with --timeline").await;
+    assert_eq!(fixture.plan_point(None, Some(3)).await, Ok((3, 90, vec![])));
 }
 
 #[tokio::test]
@@ -190,8 +242,7 @@ async fn a_directory_has_one_writer_which_removes_unfinished_files() {
 #[tokio::test]
 async fn a_scrub_names_a_decayed_or_deleted_log_file() {
     let fixture = create_one_timeline().await;
-    let run_scrub =
-        async || scrub_newest_point(&fixture.store, async |_| {}).await.map_err(|error| error.to_string());
+    let run_scrub = async || fixture.scrub_newest_point().await.map_err(|error| error.to_string());
     assert_eq!(run_scrub().await, Ok(()));
     let timeline = create_timeline_name(1);
     let (log, _) = timeline.list_log_files(&fixture.store, Seq(40)).await.unwrap()[0];
@@ -209,15 +260,182 @@ async fn the_late_deletes_of_a_replaced_writer_remove_nothing_that_a_new_base_ne
     let paused_lock = WriterLock::acquire_lease(&store).await.unwrap();
     let lock = WriterLock::acquire_lease(&store).await.unwrap();
     let paths = RangePaths::load(&store, &lock).await.unwrap();
-    assert_eq!([0, 305, 999].map(|hash| paths.choose_path(hash)), [0, 305, 999].map(format_range_path));
-    store.write_bytes(&paths.choose_path(105), "range".into()).await.unwrap();
-    store.remove_files(vec![format_range_path(105)]).await.unwrap();
-    assert_eq!(store.read_bytes(&format_range_path(105)).await.unwrap(), "range");
+    let hashes = [0, 305, 999].map(|number| create_range(number).0.file_hash);
+    assert_eq!(hashes.map(|hash| paths.choose_path(hash)), hashes.map(format_range_path));
+    let (range, contents) = create_range(105);
+    store.write_bytes(&paths.choose_path(range.file_hash), contents.clone()).await.unwrap();
+    store.remove_files(vec![format_range_path(range.file_hash)]).await.unwrap();
+    assert_eq!(store.read_range(&range).await.unwrap(), contents);
 
+    let paused_plan = plan_prune(&store, Cutoff { cluster_time_ms: u64::MAX, local_time_ms: u64::MAX }).await;
     prune_archive(&store, &lock, u64::MAX).await.unwrap();
     assert_eq!(store.list_directory("ranges").await.unwrap().len(), 2, "a copy that no base uses is pruned");
     lock.release().await.unwrap();
-    assert!(matches!(prune_archive(&store, &paused_lock, u64::MAX).await, Err(ArchiveError::Locked(_))));
+    assert!(matches!(
+        paused_plan.unwrap().unwrap().remove_files(&store, &paused_lock).await,
+        Err(ArchiveError::Locked(_))
+    ));
+}
+
+/// Makes every read of `path` fail with `ELOOP`, even for root.
+fn make_unreadable(path: &std::path::Path) {
+    std::fs::remove_file(path).unwrap();
+    std::os::unix::fs::symlink(path, path).unwrap();
+}
+
+fn encode_newer_file(path: &str) -> Vec<u8> {
+    let mut bytes = b"CURLEWAR\x02\0\0\0".to_vec();
+    bytes.extend(
+        xxhash_rust::xxh3::xxh3_128_with_seed(&bytes, xxhash_rust::xxh3::xxh3_64(path.as_bytes()))
+            .to_le_bytes(),
+    );
+    bytes
+}
+
+#[tokio::test]
+async fn a_prune_deletes_nothing_unless_it_has_read_what_stays() {
+    let fixture = create_one_timeline().await;
+    fixture.add_base(1, 40, 400, 405).await;
+    let lock = WriterLock::acquire(&fixture.store).await.unwrap();
+    let file_count = fixture.count_files().await;
+    // The base at seq 30 would become the first.
+    let paths = [fixture.get_base_path(1).await, fixture.get_base_path(2).await, fixture.get_range_path(305)];
+    for path in &paths {
+        let contents = std::fs::read(path).unwrap();
+        let newer_file =
+            encode_newer_file(path.strip_prefix(fixture.directory.path()).unwrap().to_str().unwrap());
+        for replacement in [&b"decayed"[..], &newer_file] {
+            std::fs::write(path, replacement).unwrap();
+            let error = prune_archive(&fixture.store, &lock, 305).await.unwrap_err().to_string();
+            assert!(error.contains(path.to_str().unwrap()), "{error}");
+            assert_eq!(fixture.count_files().await, file_count);
+        }
+        std::fs::write(path, contents).unwrap();
+    }
+    prune_archive(&fixture.store, &lock, 305).await.unwrap();
+    assert_eq!(fixture.count_files().await, file_count - 4);
+}
+
+#[tokio::test]
+async fn a_prune_needs_both_clocks() {
+    let fixture = create_one_timeline().await;
+    // Every file was written after 1970 by the local clock.
+    for (cluster_time_ms, local_time_ms, is_expected) in
+        [(u64::MAX, 1000, false), (0, u64::MAX, false), (305, u64::MAX, true)]
+    {
+        let plan = plan_prune(&fixture.store, Cutoff { cluster_time_ms, local_time_ms }).await.unwrap();
+        assert_eq!(plan.is_some(), is_expected, "{cluster_time_ms}, {local_time_ms}");
+    }
+}
+
+#[tokio::test]
+async fn a_base_that_a_listing_lacks_keeps_its_log_and_its_range_files() {
+    let fixture = create_one_timeline().await;
+    let lock = WriterLock::acquire(&fixture.store).await.unwrap();
+    std::fs::remove_file(fixture.get_base_path(0).await).unwrap();
+    let file_count = fixture.count_files().await;
+    prune_archive(&fixture.store, &lock, 0).await.unwrap();
+    assert_eq!(fixture.count_files().await, file_count);
+}
+
+#[tokio::test]
+async fn a_read_error_an_outage_and_a_newer_format_are_not_damage() {
+    let fixture = create_one_timeline().await;
+    let (range, _) = create_range(305);
+    make_unreadable(&fixture.get_range_path(305));
+    assert!(matches!(fixture.store.read_range(&range).await, Err(ArchiveError::Unreadable { .. })));
+
+    let head_path = create_timeline_name(1).format_head_path();
+    std::fs::write(fixture.get_path(&head_path), encode_newer_file(&head_path)).unwrap();
+    let error = list_timelines(&fixture.store).await.unwrap_err();
+    assert!(
+        matches!(&error, ArchiveError::UnknownVersion { reason, .. } if reason.contains("version 2")),
+        "{error}"
+    );
+
+    std::fs::remove_dir_all(fixture.directory.path()).unwrap();
+    assert!(matches!(fixture.store.read_range(&range).await, Err(ArchiveError::Store { .. })));
+    assert!(matches!(list_timelines(&fixture.store).await, Err(ArchiveError::Store { .. })));
+}
+
+#[tokio::test]
+async fn any_intact_copy_stands_in_for_a_range_file() {
+    let fixture = create_one_timeline().await;
+    let ((range, contents), path) = (create_range(105), fixture.get_range_path(105));
+    std::fs::write(&path, "decayed").unwrap();
+    std::fs::write(path.with_extension("a"), "decayed").unwrap();
+    assert!(matches!(fixture.store.read_range(&range).await, Err(ArchiveError::Damaged { .. })));
+    std::fs::write(path.with_extension("b"), &contents).unwrap();
+    assert_eq!(fixture.store.read_range(&range).await.unwrap(), contents);
+}
+
+#[tokio::test]
+async fn the_scrub_of_earlier_files_reports_each_defect() {
+    let fixture = create_one_timeline().await;
+    fixture.add_base(1, 40, 400, 405).await;
+    let mut known_bases = Vec::new();
+    let mut list_defects = async || {
+        let (scrubber, defects) =
+            (Scrubber { store: &fixture.store, max_bytes_per_s: None }, RefCell::new(Vec::new()));
+        let add_defect = async |Defect { records, .. }| {
+            defects.borrow_mut().push(
+                records.map(|records| (records.previous_seq.0, records.last_seq.0, records.file.is_some())),
+            )
+        };
+        scrubber.check_earlier_files(&mut known_bases, add_defect).await.unwrap();
+        defects.into_inner()
+    };
+    assert_eq!(list_defects().await, []);
+    let timeline = create_timeline_name(1);
+    let logs = timeline.list_log_files(&fixture.store, Seq(0)).await.unwrap();
+    std::fs::write(fixture.get_path(&timeline.format_log_path(&logs[0].0)), "decayed").unwrap();
+    std::fs::remove_file(fixture.get_path(&timeline.format_log_path(&logs[2].0))).unwrap();
+    std::fs::remove_file(fixture.get_range_path(105)).unwrap();
+    std::fs::remove_file(fixture.get_base_path(1).await).unwrap();
+    assert_eq!(list_defects().await, [Some((30, 40, false)), Some((10, 20, true)), None, None]);
+}
+
+#[tokio::test]
+async fn only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive() {
+    let fixture = create_one_timeline().await;
+    let is_accepted = async |cluster_id, branch| {
+        let mut ended_branches = EndedBranches::default();
+        ended_branches.push(branch, Seq(40));
+        let cursor = Cursor { branch: Some(Branch::from_random(1)), ..Cursor::end_of(Epoch(99), Seq(50)) };
+        match fixture.store.check_cluster(&LogHead { cluster_id, cursor, ended_branches, time_ms: 0 }).await {
+            Err(ArchiveError::InvalidTarget(_)) => false,
+            result => result.map(|()| true).unwrap(),
+        }
+    };
+    assert!(is_accepted(7, Branch::FIRST).await);
+    assert!(!is_accepted(8, Branch::FIRST).await);
+    fixture.store.add_restored_cluster(8).await.unwrap();
+    assert!(is_accepted(8, Branch::FIRST).await);
+    // This cluster has forgotten the branch in which the timeline starts.
+    let head = HeadFile { seq: Seq(40), branch: Branch::from_random(2), time_ms: 500 };
+    fixture.store.write_file(&create_timeline_name(1).format_head_path(), &head).await.unwrap();
+    assert!(is_accepted(9, head.branch).await);
+    assert!(!is_accepted(9, Branch::from_random(3)).await);
+}
+
+#[tokio::test]
+async fn a_hold_id_lasts_as_long_as_its_archive() {
+    let Fixture { directory, store } = Fixture::new().await;
+    let hold_id = store.load_hold_id().await.unwrap();
+    assert_eq!(store.load_hold_id().await.unwrap(), hold_id);
+    std::fs::remove_dir_all(directory.path()).unwrap();
+    let other = Store::open_or_create_archive(store.target()).await.unwrap();
+    assert_ne!(other.load_hold_id().await.unwrap(), hold_id);
+}
+
+#[tokio::test]
+async fn an_archive_without_its_marker_is_read_and_continued() {
+    let fixture = create_one_timeline().await;
+    std::fs::remove_file(fixture.get_path("curlew-archive")).unwrap();
+    assert!(fixture.store.is_archive().await.unwrap());
+    assert_eq!(fixture.plan_point(None, None).await, Ok((1, 30, vec![40])));
+    Store::open_or_create_archive(fixture.store.target()).await.unwrap();
+    fixture.add_log(1, 41, 50, 500).await;
 }
 
 #[test]

@@ -6,8 +6,8 @@ use curlew_types::Seq;
 use futures_util::future::try_join_all;
 
 use crate::error::{ArchiveError, Result};
-use crate::files::{HeadFile, decode_file};
-use crate::names::{BaseName, LogName, TIMELINES_DIRECTORY, TimelineName};
+use crate::files::HeadFile;
+use crate::names::{BROKEN_SUFFIX, BaseName, LogName, TIMELINES_DIRECTORY, TimelineName};
 use crate::point::format_time;
 use crate::store::Store;
 
@@ -18,6 +18,8 @@ pub struct Timeline {
     pub name: TimelineName,
     /// Its complete bases, oldest first. Without one it covers nothing.
     pub bases: Vec<BaseName>,
+    /// The bases that the writer found not to lead to the end, because of a file of theirs or of the log.
+    pub broken_bases: Vec<BaseName>,
     /// The furthest that its head, a log file or a base reaches.
     pub end: HeadFile,
     /// Why its head file was ignored.
@@ -27,19 +29,27 @@ pub struct Timeline {
 /// Returns the timelines that have any file, in the order of their numbers.
 pub async fn list_timelines(store: &Store) -> Result<Vec<Timeline>> {
     let names = store.list_directory(TIMELINES_DIRECTORY).await?;
+    if names.is_empty() {
+        store.check_available().await?;
+    }
     let loads =
         names.iter().filter_map(|name| TimelineName::parse(name)).map(|name| load_timeline(store, name));
     Ok(try_join_all(loads).await?.into_iter().flatten().collect())
 }
 
+/// Returns the bases of all `timelines`, oldest first.
+pub(crate) fn list_bases(timelines: &[Timeline]) -> Vec<(TimelineName, BaseName)> {
+    timelines.iter().flat_map(|timeline| timeline.bases.iter().map(|base| (timeline.name, *base))).collect()
+}
+
 async fn load_timeline(store: &Store, name: TimelineName) -> Result<Option<Timeline>> {
-    let bases = store.list_directory(&name.format_bases_directory()).await?;
-    let bases = Vec::from_iter(bases.iter().filter_map(|name| BaseName::parse(name)));
-    let path = name.format_head_path();
-    let head = store.read_optional_bytes(&path).await?.map(|bytes| decode_file::<HeadFile>(&path, &bytes));
-    let (head, head_error) = match head.transpose() {
-        Ok(head) => (head, None),
-        Err(reason) => (None, Some(store.create_damage_error(&path, reason))),
+    let names = store.list_directory(&name.format_bases_directory()).await?;
+    let bases = Vec::from_iter(names.iter().filter_map(|name| BaseName::parse(name)));
+    let broken_bases =
+        Vec::from_iter(names.iter().filter_map(|name| BaseName::parse(name.strip_suffix(BROKEN_SUFFIX)?)));
+    let (head, head_error) = match store.read_optional_file::<HeadFile>(&name.format_head_path()).await {
+        Err(error) if error.is_file_failure() => (None, Some(error)),
+        head => (head?, None),
     };
     let base_end = bases.last().map(|base| HeadFile {
         seq: base.seq,
@@ -53,7 +63,16 @@ async fn load_timeline(store: &Store, name: TimelineName) -> Result<Option<Timel
         time_ms: log.last_time_ms,
     });
     let end = [base_end, log_end, head].into_iter().flatten().max_by_key(|end| (end.seq, end.time_ms));
-    Ok(end.map(|end| Timeline { name, bases, end, head_error }))
+    Ok(end.map(|end| Timeline { name, bases, broken_bases, end, head_error }))
+}
+
+impl Timeline {
+    /// Returns the newest base, unless it has been found not to lead to the end.
+    pub fn find_unbroken_base(&self) -> Option<BaseName> {
+        let is_unbroken =
+            |base: &BaseName| self.broken_bases.iter().all(|broken| broken != base && broken.seq <= base.seq);
+        self.bases.iter().copied().rfind(is_unbroken)
+    }
 }
 
 impl TimelineName {
@@ -61,7 +80,7 @@ impl TimelineName {
     pub async fn list_log_files(&self, store: &Store, seq: Seq) -> Result<Vec<(LogName, u64)>> {
         let files =
             store.list_files_after(&self.format_log_directory(), &LogName::format_offset(seq)).await?;
-        Ok(files.iter().filter_map(|(name, size_bytes)| Some((LogName::parse(name)?, *size_bytes))).collect())
+        Ok(files.iter().filter_map(|file| Some((LogName::parse(&file.name)?, file.size_bytes))).collect())
     }
 }
 

@@ -60,6 +60,7 @@ impl LogWriter {
         wal: Option<Wal>,
         outbox: &mut Outbox,
     ) -> Self {
+        outbox.push(Output::CommittedLog(CommittedLogInput::LoadHolds(Arc::clone(&disk))));
         if let Some(wal) = &wal {
             outbox.push(Output::CommittedLog(CommittedLogInput::Open(wal.create_reader())));
         }

@@ -59,6 +59,20 @@ pub enum PeerMessage {
     Releases(ReleaseReport),
     /// Asks the leader to finalize an upgrade.
     RaiseClusterVersion(VersionRaise),
+    /// Asks for batches that an archive needs and the sender lacks. It needs [`ClusterVersion::SECOND`].
+    ReadBatches {
+        /// The first record.
+        from: Seq,
+        /// The last entry that the sender has applied.
+        last_index: LogIndex,
+    },
+    /// Answers `ReadBatches`, unless the sender cannot read its log.
+    Batches {
+        /// The first record.
+        from: Seq,
+        /// The batches from that record on, which need not be committed. There are none if the log lacks it.
+        batches: Vec<Bytes>,
+    },
     /// Replaces `Releases` in the test version.
     #[cfg(feature = "test-next-version")]
     NextReleases(ReleaseReport),
@@ -163,7 +177,7 @@ impl PeerMessage {
 
     /// Returns whether the message belongs on a connection of its own, where it cannot delay Raft.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_))
+        matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_) | Self::Batches { .. })
     }
 
     /// Turns a message that the member `from` sent into the input of the machine that handles it.
@@ -183,6 +197,12 @@ impl PeerMessage {
             Self::GetHash { cursor } => Output::Router(RouterInput::HashRequested(from, cursor)),
             Self::Hash { cursor, hash } => Output::Router(RouterInput::HashReported(from, cursor, hash)),
             Self::HoldLog { id, index } => Output::CommittedLog(CommittedLogInput::Hold(id, index)),
+            Self::ReadBatches { from: seq, last_index } => {
+                Output::CommittedLog(CommittedLogInput::BatchesRequested(from, seq, last_index))
+            }
+            Self::Batches { from: seq, batches } => {
+                Output::CommittedLog(CommittedLogInput::BatchesReceived(from, seq, batches))
+            }
             Self::WritingCheckpoint => Output::Driver(DriverInput::PeerWritingCheckpoint(from)),
             Self::TransferRequest(request) => Output::Checkpointer(CheckpointerInput::Request(from, request)),
             Self::TransferResponse(response) => {

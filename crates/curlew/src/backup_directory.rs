@@ -51,6 +51,7 @@ impl BackupWriter {
     pub fn finish(self, checkpoint: &Checkpoint, state: &BackupSummary) -> anyhow::Result<()> {
         self.store.commit_manifest(checkpoint.get_manifest().clone())?;
         self.store.collect_garbage()?;
+        self.store.read_manifest()?.context("the manifest that was just written is missing")?;
         let text =
             serde_json::to_string_pretty(&Description { format_version: FORMAT_VERSION, state })? + "\n";
         let file = self.disk.create_file(TEMPORARY_DESCRIPTION_FILE)?;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use curlew_archive::{
-    ArchiveError, BaseFile, LogFile, LogName, Point, RestorePlan, Store, Target, Timeline, format_range_path,
-    format_time, list_timelines, plan_restore,
+    ArchiveError, BaseFile, LogFile, LogName, Point, RestorePlan, Store, Target, Timeline, format_time,
+    list_timelines, plan_restore,
 };
 use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::BackupSummary;
@@ -89,7 +89,7 @@ impl LocalBackup {
             match Self::download_base(&archive, &plan.timeline.format_base_path(base), |_| true).await {
                 Err(error)
                     if bases.len() > 0
-                        && matches!(error.downcast_ref(), Some(ArchiveError::Damaged { .. })) =>
+                        && matches!(error.downcast_ref(), Some(error) if ArchiveError::is_file_failure(error)) =>
                 {
                     print_notice(format_args!("warning: {error}; an earlier base is used instead"));
                 }
@@ -120,19 +120,16 @@ impl LocalBackup {
         base_path: &str,
         is_needed: impl Fn(&RangeInfo) -> bool,
     ) -> anyhow::Result<Self> {
-        let BaseFile { summary, manifest, .. } = archive.read_file(base_path).await?;
+        let (BaseFile { summary, manifest, .. }, _) = archive.read_base(base_path).await?;
         let directory = create_temporary_directory()?;
         let store = CheckpointStore::new(Arc::new(FileDisk::open(directory.path(), Duration::ZERO)?));
         let checkpoint = store.pin_encoded_manifest(manifest)?;
         let ranges =
             checkpoint.get_manifest().ranges.iter().enumerate().filter(|(_, range)| is_needed(range));
         transfer_files("downloading a base", ranges, |_, range| {
-            let (archive, store, path) = (archive.clone(), store.clone(), format_range_path(range.file_hash));
+            let (archive, store) = (archive.clone(), store.clone());
             async move {
-                let contents = archive.read_bytes(&path).await?;
-                let create_error =
-                    |_| archive.create_damage_error(&path, "its contents do not match the hash in its name");
-                range.check_contents(&contents).map_err(create_error)?;
+                let contents = archive.read_range(&range).await?;
                 block_in_place(|| store.store_range(&range, &contents))
                     .context("cannot store the base in TMPDIR")
             }

@@ -1,6 +1,6 @@
 //! The administrative requests with which `curlew backup --follow` copies the log. Any node can answer them.
 
-use curlew_types::{Branch, Cursor, EndedBranches, Epoch, Seq};
+use curlew_types::{Branch, ClusterVersion, Cursor, EndedBranches, Epoch, Seq};
 use serde::{Deserialize, Serialize};
 
 use super::Binary;
@@ -23,13 +23,16 @@ pub enum ArchiveRequest {
     ReadBatches {
         /// The end of the last batch that the archive has.
         after: Cursor,
+        /// The newest cluster version whose batches the caller reads. Release 0.4.0 sends none.
+        #[serde(default)]
+        max_version: Option<ClusterVersion>,
     },
 }
 
 impl ArchiveRequest {
     /// Returns the epoch of the records that the archive has, if the request continues them.
     pub fn get_epoch(&self) -> Option<Epoch> {
-        if let Self::ReadBatches { after } = self { Some(after.epoch) } else { None }
+        if let Self::ReadBatches { after, .. } = self { Some(after.epoch) } else { None }
     }
 }
 
@@ -74,8 +77,12 @@ pub enum BatchPage {
         /// The cluster time at which that was the last one.
         time_ms: u64,
     },
-    /// This node cannot supply the next record, for this reason. Another node may.
+    /// No member has the next record, for this reason. A node of release 0.4.0 speaks only for itself.
     Missing(String),
+    /// A member may have the next record, but it has not answered or cannot read its log.
+    Unconfirmed(String),
+    /// The cluster version is newer than `max_version`. The text names both.
+    NewerVersion(String),
     /// A restore, a recovery or a rollback has ended the history of the cursor.
     OtherHistory,
 }

@@ -56,14 +56,35 @@ impl BatchReader {
         from: Option<Seq>,
         max_bytes: usize,
     ) -> Result<Vec<Bytes>, StorageError> {
-        let found_index = from.map(|from| self.find_index(window, from)).transpose()?.flatten();
-        let first_index = found_index.unwrap_or_else(|| self.get_first_index(window));
-        let batches = self.read_from_index(window, first_index, max_bytes)?;
+        let batches = self.read_from_seq(window, from, max_bytes)?;
         if let Some((index, data)) = batches.last() {
             self.bookmarks.truncate(BOOKMARK_COUNT - 1);
             self.bookmarks.push_front((Seq(get_seq_range(data).1).next(), LogIndex(index.0 + 1)));
         }
         Ok(batches.into_iter().map(|(_, data)| data).collect())
+    }
+
+    /// Like [`Self::read_batches`], for the durable entries through `last_index`. It leaves no bookmark, because they may
+    /// yet be replaced.
+    pub fn read_durable_batches(
+        &mut self,
+        from: Seq,
+        last_index: LogIndex,
+        max_bytes: usize,
+    ) -> Result<Vec<Bytes>, StorageError> {
+        let window = LogWindow { first_index: LogIndex(0), last_index, unsynced: Vec::new() };
+        Ok(self.read_from_seq(&window, Some(from), max_bytes)?.into_iter().map(|(_, data)| data).collect())
+    }
+
+    fn read_from_seq(
+        &mut self,
+        window: &LogWindow,
+        from: Option<Seq>,
+        max_bytes: usize,
+    ) -> Result<Vec<(LogIndex, Bytes)>, StorageError> {
+        let found_index = from.map(|from| self.find_index(window, from)).transpose()?.flatten();
+        let first_index = found_index.unwrap_or_else(|| self.get_first_index(window));
+        self.read_from_index(window, first_index, max_bytes)
     }
 
     /// Returns an entry from which the next batch is the last that starts at or before record `seq`, if there is one.

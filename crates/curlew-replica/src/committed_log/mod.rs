@@ -1,18 +1,24 @@
 //! Reads the committed log from disk, for lagging members, `/v1/log` and archives, and bounds what is retained of it.
 //! See `journal/committed-log.md`.
 
+mod archive_reads;
 mod batches;
+mod holds;
 mod retention;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::admin::{ArchiveRequest, BatchPage, Binary, LogHead};
+use bytes::Bytes;
+use curlew_protocol::admin::{ArchiveRequest, LogHead};
 use curlew_state::Version;
-use curlew_storage::{StorageError, WalReader};
-use curlew_types::{CallError, Cursor, LogIndex, NodeName, SystemCode};
+use curlew_storage::{Disk, WalReader};
+use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode};
 
+use self::archive_reads::{ArchiveReads, BatchRead, answer_member};
 pub(crate) use self::batches::{BatchReader, LogWindow, read_seq_range};
+pub(crate) use self::retention::LogStanding;
 use self::retention::Retention;
 use crate::log_page::LogQuery;
 use crate::{
@@ -21,8 +27,6 @@ use crate::{
 
 /// The size of the entries that one read for a member returns.
 const MEMBER_READ_BYTES: usize = 16 << 20;
-/// The size, before compression, of the batches that one read for an archive returns.
-const ARCHIVE_READ_BYTES: usize = 8 << 20;
 /// The admins' reads that may wait. Each pins a version.
 const MAX_WAITING_READS: usize = 256;
 
@@ -44,6 +48,14 @@ pub(crate) enum LogRequest {
 
 /// An input of the [`CommittedLog`].
 pub enum CommittedLogInput {
+    /// The data directory, which has the stored holds.
+    LoadHolds(Arc<dyn Disk>),
+    /// The router's periodic report.
+    SetStanding(LogStanding),
+    /// A member needs the batches from a record on for an archive, through at most this entry.
+    BatchesRequested(NodeName, Seq, LogIndex),
+    /// A member's batches from a record on.
+    BatchesReceived(NodeName, Seq, Vec<Bytes>),
     /// The log writer has opened or created a log.
     Open(WalReader),
     /// A follower or the applier needs the entries from this one, which the driver has evicted.
@@ -60,18 +72,26 @@ pub enum CommittedLogInput {
 
 /// The state machine that reads the log's segments, and removes the retired ones.
 pub struct CommittedLog {
+    name: NodeName,
     reader: Option<BatchReader>,
+    archive_reads: ArchiveReads,
     retention: Retention,
     /// They run before `admin_reads`.
     member_reads: VecDeque<LogIndex>,
     admin_reads: VecDeque<(LogRead, LogWindow, Vec<NodeName>)>,
 }
 
+fn create_unavailable_error(reason: impl std::fmt::Display) -> CallError {
+    CallError::system(SystemCode::Unavailable, format!("this node cannot read its log: {reason}"))
+}
+
 impl CommittedLog {
     /// Creates the machine, which has no log until [`CommittedLogInput::Open`].
     pub fn new(config: &ReplicaConfig) -> Self {
         Self {
+            name: config.name.clone(),
             reader: None,
+            archive_reads: ArchiveReads::default(),
             retention: Retention::new(config.log_retention_bytes, config.log_retention_time),
             member_reads: VecDeque::new(),
             admin_reads: VecDeque::new(),
@@ -89,75 +109,53 @@ impl CommittedLog {
             entries.ok().flatten().unwrap_or_default(),
         )));
     }
-}
 
-fn create_unavailable_error(reason: impl std::fmt::Display) -> CallError {
-    CallError::system(SystemCode::Unavailable, format!("this node cannot read its log: {reason}"))
-}
-
-fn answer_read(
-    reader: &mut BatchReader,
-    LogRead { address, request, version, time_ms, .. }: LogRead,
-    window: &LogWindow,
-    members: &[NodeName],
-    outbox: &mut Outbox,
-) -> Result<(), StorageError> {
-    match request {
-        LogRequest::Lines(query) => {
-            let batches = query.read_batches(reader, window, &version)?;
-            outbox.push(Output::Inspector(InspectorInput::FormatLog { address, query, version, batches }));
+    fn answer_read(
+        &mut self,
+        now: Duration,
+        LogRead { address, request, version, time_ms, .. }: LogRead,
+        window: &LogWindow,
+        members: &[NodeName],
+        outbox: &mut Outbox,
+    ) -> Result<(), CallError> {
+        let reader = self.reader.as_mut().ok_or_else(|| create_unavailable_error("it has none yet"))?;
+        match request {
+            LogRequest::Lines(query) => {
+                let batches =
+                    query.read_batches(reader, window, &version).map_err(create_unavailable_error)?;
+                outbox.push(Output::Inspector(InspectorInput::FormatLog {
+                    address,
+                    query,
+                    version,
+                    batches,
+                }));
+            }
+            LogRequest::Archive(ArchiveRequest::GetHead {}) => {
+                let (cluster_id, ended_branches) =
+                    (version.get_lineage().cluster_id, version.read_ended_branches());
+                outbox.answer_admin(
+                    address,
+                    &LogHead { cluster_id, cursor: version.cursor(), ended_branches, time_ms },
+                );
+            }
+            LogRequest::Archive(ArchiveRequest::HoldLog { id, from }) => {
+                let index = if from > version.seq() {
+                    LogIndex(window.last_index.0 + 1)
+                } else {
+                    // Without the record, this node asks the others to keep all that they have.
+                    reader.find_index(window, from).map_err(create_unavailable_error)?.unwrap_or_default()
+                };
+                members.iter().for_each(|member| outbox.send(member, PeerMessage::HoldLog { id, index }));
+                outbox.acknowledge_admin(address, Ok(()));
+            }
+            LogRequest::Archive(ArchiveRequest::ReadBatches { after, max_version }) => {
+                let read = BatchRead { address, after, max_version, version, time_ms };
+                let others = members.iter().filter(|member| **member != self.name).cloned().collect();
+                self.archive_reads.start_read(now, read, (reader, window), others, outbox);
+            }
         }
-        LogRequest::Archive(ArchiveRequest::GetHead {}) => {
-            let (cluster_id, ended_branches) =
-                (version.get_lineage().cluster_id, version.read_ended_branches());
-            outbox.answer_admin(
-                address,
-                &LogHead { cluster_id, cursor: version.cursor(), ended_branches, time_ms },
-            );
-        }
-        LogRequest::Archive(ArchiveRequest::HoldLog { id, from }) => {
-            let index = if from > version.seq() {
-                LogIndex(window.last_index.0 + 1)
-            } else {
-                // Without the record, this node asks the others to keep all that they have.
-                reader.find_index(window, from)?.unwrap_or_default()
-            };
-            members.iter().for_each(|member| outbox.send(member, PeerMessage::HoldLog { id, index }));
-            outbox.acknowledge_admin(address, Ok(()));
-        }
-        LogRequest::Archive(ArchiveRequest::ReadBatches { after }) => {
-            outbox.answer_admin(address, &read_batch_page(reader, window, &version, after, time_ms));
-        }
+        Ok(())
     }
-    Ok(())
-}
-
-fn read_batch_page(
-    reader: &mut BatchReader,
-    window: &LogWindow,
-    version: &Version,
-    after: Cursor,
-    time_ms: u64,
-) -> BatchPage {
-    let (last_seq, applied_seq) = (after.position.seq, version.seq());
-    if after.epoch != version.epoch() || last_seq > applied_seq || version.excludes_cursor(after) {
-        return BatchPage::OtherHistory;
-    }
-    let mut entries = Vec::new();
-    if last_seq < applied_seq {
-        let from = last_seq.next();
-        let batches = match reader.read_batches(window, Some(from), ARCHIVE_READ_BYTES) {
-            Ok(batches) => batches,
-            Err(error) => return BatchPage::Missing(error.to_string()),
-        };
-        if batches.first().and_then(read_seq_range).is_none_or(|(first_seq, _)| first_seq != from.0) {
-            return BatchPage::Missing(format!("record {from} is no longer in the log"));
-        }
-        for batch in &batches {
-            entries = postcard::to_io(batch, entries).expect("writing to a vector cannot fail");
-        }
-    }
-    BatchPage::Batches { entries: Binary(entries.into()), applied_seq, time_ms }
 }
 
 impl StateMachine for CommittedLog {
@@ -176,14 +174,30 @@ impl StateMachine for CommittedLog {
                 self.member_reads.retain(|waiting| *waiting != first_index);
                 self.member_reads.push_back(first_index);
             }
-            CommittedLogInput::Read(read, ..) if self.admin_reads.len() >= MAX_WAITING_READS => {
+            CommittedLogInput::Read(read, ..)
+                if self.admin_reads.len() + self.archive_reads.count_waiting() >= MAX_WAITING_READS =>
+            {
                 let message = format!("{MAX_WAITING_READS} reads of the log are waiting on this node");
                 outbox.refuse_admin(read.address, CallError::system(SystemCode::Overloaded, message));
             }
             CommittedLogInput::Read(read, window, members) => {
                 self.admin_reads.push_back((read, window, members))
             }
-            CommittedLogInput::Hold(id, index) => self.retention.set_hold(now.monotonic, id, index),
+            CommittedLogInput::Hold(id, index) => {
+                if let Err(error) = self.retention.set_hold(now.monotonic, id, index) {
+                    outbox.push(Output::Fatal(format!("cannot sync the data directory: {error}")));
+                }
+            }
+            CommittedLogInput::LoadHolds(disk) => self.retention.holds.set_disk(disk),
+            CommittedLogInput::SetStanding(standing) => self.retention.standing = standing,
+            CommittedLogInput::BatchesRequested(member, from, last_index) => {
+                if let Some(reader) = &mut self.reader {
+                    answer_member(reader, &member, from, last_index, outbox);
+                }
+            }
+            CommittedLogInput::BatchesReceived(member, from, batches) => {
+                self.archive_reads.handle_batches(&member, from, &batches, outbox)
+            }
             CommittedLogInput::Compacted => self.retention.handle_compaction(),
             CommittedLogInput::DiskFull => self.retention.handle_full_disk(),
         }
@@ -194,15 +208,15 @@ impl StateMachine for CommittedLog {
             self.read_for_member(first_index, outbox);
         } else if let Some((read, window, members)) = self.admin_reads.pop_front() {
             let address = read.address;
-            let result = match &mut self.reader {
-                Some(reader) => {
-                    answer_read(reader, read, &window, &members, outbox).map_err(create_unavailable_error)
-                }
-                None => Err(create_unavailable_error("it has none yet")),
-            };
+            let result = self.answer_read(now.monotonic, read, &window, &members, outbox);
             result.unwrap_or_else(|error| outbox.refuse_admin(address, error));
         }
-        let check_at = self.reader.as_mut().map(|reader| self.retention.enforce_limits(now, reader, outbox));
+        let check_at = self
+            .reader
+            .as_mut()
+            .and_then(|reader| self.retention.enforce_limits(now.monotonic, reader, outbox));
+        let check_at =
+            check_at.into_iter().chain(self.archive_reads.expire_reads(now.monotonic, outbox)).min();
         let has_reads = !self.member_reads.is_empty() || !self.admin_reads.is_empty();
         if has_reads { Some(now.monotonic) } else { check_at }
     }

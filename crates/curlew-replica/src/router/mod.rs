@@ -47,6 +47,7 @@ use self::streams::{HistoryRequest, Streams};
 use self::top_level_limit::TopLevelLimits;
 use self::upgrades::{ClusterView, Upgrades};
 use self::verification::Verifications;
+use crate::committed_log::{CommittedLogInput, LogStanding};
 use crate::integrations::IntegrationFeed;
 use crate::link_receiver::ServingState;
 use crate::peer_message::{MemberReport, ReleaseReport, StateHash};
@@ -480,6 +481,12 @@ impl Router {
         self.queries.tick(now.monotonic, outbox);
         outbox.record(Measurement::QueueSize(Queue::Mutations, self.replies.get_size()));
         let time_ms = self.members.get_time_ms(now);
+        let standing = match (self.consensus.role, self.unavailable) {
+            (Role::Sealed, _) => LogStanding::Sealed,
+            (_, Some(_)) => LogStanding::Unavailable,
+            (_, None) => LogStanding::Serving(time_ms),
+        };
+        outbox.push(Output::CommittedLog(CommittedLogInput::SetStanding(standing)));
         outbox.record(Measurement::State(&self.version, time_ms));
         outbox.record(Measurement::ClockOffset(now.wall_ms.wrapping_sub(time_ms).cast_signed()));
         let leader = self.consensus.leader.as_ref();

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use curlew_archive::{Store, Target};
-use curlew_protocol::admin::{AdminRequest, BACKUP_CHUNK_BYTES, Binary, RestoreRequest};
+use curlew_protocol::admin::{
+    AdminRequest, ArchiveRequest, BACKUP_CHUNK_BYTES, Binary, LogHead, RestoreRequest,
+};
 use curlew_protocol::link::NodeStatus;
 use curlew_storage::{CheckpointStore, RangeInfo};
 use serde::de::IgnoredAny;
@@ -13,7 +15,7 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use crate::admin_session::AdminSession;
-use crate::backup_source::{LocalBackup, PointOptions};
+use crate::backup_source::{LocalBackup, PointOptions, open_archive};
 use crate::connection::{Connection, ConnectionOptions};
 use crate::file_transfers::transfer_files;
 use crate::output::{print_notice, print_result};
@@ -76,6 +78,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     spinner.set_message("copying it to the other nodes");
     wait_for_members(&session.connection).await?;
     drop(spinner);
+    if let Err(error) = record_cluster(&options.target, &session).await {
+        print_notice(format_args!("warning: cannot record the restored cluster in the archive: {error:#}"));
+    }
     // A backup keeps its cluster version, and deploys wait while that is older than the nodes' release.
     let client = session.connection.create_http_client()?;
     if let Err(error) = client.send_admin::<IgnoredAny>(&AdminRequest::FinalizeUpgrade {}).await {
@@ -91,6 +96,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         print_notice(super::pause::PAUSED_ACTIONS_NOTICE);
     }
     print_result(serde_json::to_string(&summary)?)
+}
+
+/// Lets the restored cluster continue the archive at `target`, if that is one.
+async fn record_cluster(target: &Target, session: &AdminSession) -> anyhow::Result<()> {
+    if let Some(archive) = open_archive(target).await? {
+        let head: LogHead = session.send(AdminRequest::Archive(ArchiveRequest::GetHead {})).await?;
+        archive.add_restored_cluster(head.cluster_id).await?;
+    }
+    Ok(())
 }
 
 async fn upload_file(

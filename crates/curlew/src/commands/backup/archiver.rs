@@ -4,18 +4,20 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use curlew_archive::{
-    ArchiveError, BaseFile, HeadFile, RangePaths, Store, Target, Timeline, TimelineName, WriterLock,
-    plan_restore, prune_archive, scrub_newest_point,
+    BaseName, Cutoff, HeadFile, RangePaths, Scrubber, Store, Target, Timeline, TimelineName, WriterLock,
+    plan_prune, plan_restore,
 };
+use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::{BackupSummary, LogHead};
-use curlew_storage::Manifest;
+use curlew_types::Seq;
 use tokio::sync::watch;
 
 use super::bases::{LatestBase, PendingBase, read_log_head};
 use super::log_copier::{CopyEnd, LogCopier, hold_log};
 use super::retry::RetryPolicy;
+use super::scrubs::Scrubs;
 use crate::admin_session::AdminSession;
 use crate::backup_source::read_timelines;
 use crate::output::print_notice;
@@ -28,26 +30,29 @@ const BASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The archive is pruned this many times in each `--retain`, and at least once in the interval.
 const PRUNES_PER_RETENTION: u32 = 8;
 const MAX_PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
-/// The pause between two scrubs of one base doubles from the first of these to the second.
-const MIN_SCRUB_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
-const SCRUB_BYTES_PER_S: f64 = 32e6;
+/// The pause before the next timeline doubles between these while timelines end sooner than the second.
+const MIN_TIMELINE_DELAY: Duration = Duration::from_secs(1);
+const MAX_TIMELINE_DELAY: Duration = Duration::from_secs(60);
 /// How long the last records may take after SIGINT or SIGTERM.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct Archiver {
-    session: AdminSession,
-    store: Store,
+struct Archiver<'a> {
+    session: &'a AdminSession,
+    store: &'a Store,
     lock: WriterLock,
+    scrubs: Scrubs<'a>,
+    hold_id: u32,
     should_follow: bool,
     retention: Option<Duration>,
     /// Set by a signal, or without `--follow` by the completed base.
     is_stopping: watch::Sender<bool>,
-    last_summary: RefCell<Option<BackupSummary>>,
+    last_added_base: RefCell<Option<(BaseName, BackupSummary)>>,
     next_prune_at: Cell<Instant>,
 }
 
 /// Adds a base to the archive at `target`, and returns its state. With `should_follow` it runs until a signal instead.
+///
+/// It succeeds only after it has read back a base and the log from there to the last record.
 pub async fn run_archiver(
     session: AdminSession,
     target: &Target,
@@ -57,12 +62,14 @@ pub async fn run_archiver(
     let store = Store::open_or_create_archive(target).await?;
     let archiver = Archiver {
         lock: WriterLock::acquire(&store).await?,
-        session,
-        store,
+        hold_id: store.load_hold_id().await?,
+        scrubs: Scrubs::new(&session, &store),
+        session: &session,
+        store: &store,
         should_follow,
         retention,
         is_stopping: watch::Sender::new(false),
-        last_summary: RefCell::default(),
+        last_added_base: RefCell::default(),
         next_prune_at: Cell::new(Instant::now()),
     };
     let mut signals = StopSignals::register()?;
@@ -78,103 +85,141 @@ pub async fn run_archiver(
         result = archiver.write_timelines() => result,
         error = archiver.lock.wait_for_loss() => return Err(error.into()),
         error = wait_for_stop_timeout => return Err(error),
+        never = archiver.scrubs.scrub_earlier_files(), if should_follow => match never {},
     };
     // A lease that stays only delays the next writer.
     _ = archiver.lock.release().await;
-    result.map(|()| archiver.last_summary.take().filter(|_| !should_follow))
+    let ((timeline, end_seq), added_base) =
+        (result?, archiver.last_added_base.take().filter(|_| !should_follow));
+    let check_end = async {
+        match &added_base {
+            // Its files were read back as they were stored.
+            Some((base, _)) => Ok(Scrubber { store: &store, max_bytes_per_s: None }
+                .check_log(timeline, *base, end_seq)
+                .await?),
+            None => check_timeline_end(&store, timeline, end_seq).await,
+        }
+    };
+    tokio::select! {
+        result = check_end => result.with_context(|| {
+            format!("seq {end_seq} cannot be restored from the archive; run `curlew backup {target}` to add a base")
+        })?,
+        signal = signals.wait_for_signal() => anyhow::bail!("{signal} stopped the backup before it had read the archive back"),
+    }
+    Ok(added_base.map(|(_, summary)| summary))
 }
 
-impl Archiver {
+/// Reads the files with which a restore reaches record `end_seq` of `name`.
+async fn check_timeline_end(store: &Store, name: TimelineName, end_seq: Seq) -> anyhow::Result<()> {
+    print_notice(format_args!("reading back the files of seq {end_seq}"));
+    let plan = plan_restore(&read_timelines(store).await?, None, Some(name.number))?;
+    let (scrubber, mut bases) = (Scrubber { store, max_bytes_per_s: None }, plan.bases.into_iter());
+    loop {
+        let base = bases.next().expect("a plan has a base");
+        match scrubber.check_base(name, base).await {
+            Ok(()) => return Ok(scrubber.check_log(name, base, end_seq).await?),
+            Err(error) if error.is_file_failure() && bases.len() > 0 => {
+                print_notice(format_args!("warning: {error}; a restore needs an earlier base"))
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+}
+
+impl Archiver<'_> {
     fn create_retry_policy(&self, max_delay: Duration) -> RetryPolicy {
         RetryPolicy { max_delay: self.should_follow.then_some(max_delay) }
     }
 
-    async fn write_timelines(&self) -> anyhow::Result<()> {
-        let timelines = read_timelines(&self.store).await?;
-        let mut names = Vec::from_iter(timelines.iter().map(|timeline| timeline.name));
+    /// Returns the last timeline and its last record, once it has stopped.
+    async fn write_timelines(&self) -> anyhow::Result<(TimelineName, Seq)> {
+        let timelines = read_timelines(self.store).await?;
         let retry = self.create_retry_policy(MAX_LOG_RETRY_DELAY);
-        let mut resumed = timelines.last();
+        let (mut resumed, mut last_number, mut delay) = (timelines.last(), 0, Duration::ZERO);
         loop {
             let head =
-                retry.run_step("reach the cluster", async || read_log_head(&self.session).await).await?;
-            self.check_cluster(&names, &head)?;
+                retry.run_step("reach the cluster", async || read_log_head(self.session).await).await?;
+            self.check_cluster(&head).await?;
             let (name, end, latest_base, pending_base) = match resumed.take() {
                 Some(timeline) => (timeline.name, timeline.end, self.find_latest_base(timeline).await?, None),
                 None => {
                     let base = self.create_first_base(&head).await?;
-                    self.check_cluster(&names, &base.head)?;
+                    self.check_cluster(&base.head).await?;
                     let name = TimelineName {
-                        number: names.last().map_or(1, |last| last.number + 1),
+                        number: last_number + 1,
                         cluster_id: base.head.cluster_id,
                         epoch: base.head.cursor.epoch,
                         branch: base.name.branch,
                     };
-                    names.push(name);
-                    (
-                        name,
-                        HeadFile { seq: base.name.seq, branch: name.branch, time_ms: base.name.time_ms },
-                        None,
-                        Some(base),
-                    )
+                    let end =
+                        HeadFile { seq: base.name.seq, branch: name.branch, time_ms: base.name.time_ms };
+                    (name, end, None, Some(base))
                 }
             };
+            last_number = name.number;
             print_notice(format_args!("archiving to timeline {} after seq {}", name.number, end.seq));
-            let copier = LogCopier::new(&self.session, &self.store, retry, name, end);
-            let CopyEnd::Gap(reason) = self.write_timeline(&copier, latest_base, pending_base).await? else {
-                return Ok(());
-            };
+            let (copier, started_at) =
+                (LogCopier::new(self.session, self.store, retry, name, end), Instant::now());
+            let copy_end = self.write_timeline(&copier, latest_base, pending_base).await?;
             let last_seq = copier.get_progress().end.seq;
+            let CopyEnd::Gap(reason) = copy_end else { return Ok((name, last_seq)) };
             print_notice(format_args!(
                 "warning: timeline {} ends at seq {last_seq}, because {reason}",
                 name.number
             ));
             // Without `--follow`, the next timeline needs a base before the command ends.
             self.is_stopping.send_modify(|is_stopping| *is_stopping &= self.should_follow);
+            // Each timeline has a node write a checkpoint.
+            if started_at.elapsed() >= MAX_TIMELINE_DELAY {
+                delay = Duration::ZERO;
+            }
+            tokio::time::sleep(delay).await;
+            delay = (delay * 2).clamp(MIN_TIMELINE_DELAY, MAX_TIMELINE_DELAY);
         }
     }
 
-    /// Refuses a cluster that is neither one of the archive's nor restored from one. Its data would become the newest
-    /// point, and `--retain` would delete the real cluster's.
-    fn check_cluster(&self, names: &[TimelineName], head: &LogHead) -> anyhow::Result<()> {
-        let is_related =
-            |name: &TimelineName| name.cluster_id == head.cluster_id || head.has_records_of(name.branch);
-        ensure!(
-            names.is_empty() || names.iter().any(is_related),
-            "{} is the archive of another cluster, and this one was not restored from it; choose a new target",
-            self.store.target()
-        );
-        Ok(())
+    async fn check_cluster(&self, head: &LogHead) -> anyhow::Result<()> {
+        let check = async || Ok(self.store.check_cluster(head).await?);
+        self.create_retry_policy(MAX_LOG_RETRY_DELAY).run_step("continue the archive", check).await
     }
 
     async fn create_first_base(&self, head: &LogHead) -> anyhow::Result<PendingBase> {
         let create_base = async || {
             if self.should_follow {
-                hold_log(&self.session, &self.store, head.cursor.position.seq.next()).await?;
+                hold_log(self.session, self.hold_id, head.cursor.position.seq.next()).await?;
             }
-            PendingBase::create(&self.session).await
+            PendingBase::create(self.session).await
         };
         self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("start a base", create_base).await
     }
 
     /// Returns the newest base of `timeline`, unless a missing or damaged file keeps it from reaching the end.
     async fn find_latest_base(&self, timeline: &Timeline) -> anyhow::Result<Option<LatestBase>> {
-        let Some(&name) = timeline.bases.last() else { return Ok(None) };
+        let Some(name) = timeline.find_unbroken_base() else { return Ok(None) };
         let read_base = async {
             plan_restore(std::slice::from_ref(timeline), None, None)?
-                .list_log_files(&self.store, &name)
+                .list_log_files(self.store, &name)
                 .await?;
-            self.store.read_file::<BaseFile>(&timeline.name.format_base_path(&name)).await
+            self.store.read_base(&timeline.name.format_base_path(&name)).await
         };
         let size_bytes = match read_base.await {
-            Err(error @ ArchiveError::Damaged { .. }) => {
+            Err(error) if error.is_file_failure() => {
                 print_notice(format_args!("warning: {error}"));
+                self.mark_base_broken(timeline.name, name).await?;
                 return Ok(None);
             }
-            file => Manifest::decode_and_validate(&file?.manifest)?.get_total_bytes(),
+            base => base?.1.get_total_bytes(),
         };
-        let logs = timeline.name.list_log_files(&self.store, name.seq.next()).await?;
+        let logs = timeline.name.list_log_files(self.store, name.seq.next()).await?;
         let log_offset_bytes = logs.iter().map(|(_, size_bytes)| *size_bytes as i64).sum();
         Ok(Some(LatestBase { name, size_bytes, log_offset_bytes }))
+    }
+
+    /// Keeps `--list` from showing the timeline's end until it has another base.
+    async fn mark_base_broken(&self, timeline: TimelineName, base: BaseName) -> anyhow::Result<()> {
+        let path = timeline.format_broken_mark_path(&base);
+        let write_mark = async || Ok(self.store.write_bytes(&path, Default::default()).await?);
+        self.create_retry_policy(MAX_LOG_RETRY_DELAY).run_step("write to the archive", write_mark).await
     }
 
     async fn write_timeline(
@@ -191,7 +236,7 @@ impl Archiver {
         tokio::select! {
             end = copier.copy_log() => end,
             Err(error) = self.maintain_bases(copier, latest_base, pending_base) => Err(error),
-            never = copier.renew_holds(), if self.should_follow => match never {},
+            never = copier.renew_holds(self.hold_id), if self.should_follow => match never {},
             never = forward_stop => match never {},
         }
     }
@@ -203,51 +248,41 @@ impl Archiver {
         mut latest_base: Option<LatestBase>,
         mut pending_base: Option<PendingBase>,
     ) -> anyhow::Result<()> {
-        let mut scrub = Box::pin(self.wait_for_damage());
+        let mut has_found_damage = false;
         loop {
             let is_due = |latest: &LatestBase| latest.is_next_due(copier.get_progress(), self.retention);
-            if !self.should_follow || latest_base.as_ref().is_none_or(is_due) {
-                let add_base = async || self.add_base(copier, pending_base.take()).await;
-                latest_base = Some(
-                    self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("add a base", add_base).await?,
-                );
-                // Pruning may now remove the files of the scrub in progress.
-                scrub.set(self.wait_for_damage());
-            }
-            match self.prune_if_due(copier.get_progress().end.time_ms).await {
-                Err(error) if self.should_follow => {
-                    print_notice(format_args!("warning: cannot prune the archive: {error}"))
+            let base = match latest_base.take().filter(|latest| self.should_follow && !is_due(latest)) {
+                Some(base) => base,
+                None => {
+                    let add_base = async || self.add_base(copier, pending_base.take()).await;
+                    self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("add a base", add_base).await?
                 }
-                result => result?,
+            };
+            if std::mem::take(&mut has_found_damage) {
+                self.scrubs.restart_request.notify_one();
             }
             if !self.should_follow {
+                self.prune_if_due(copier).await?;
                 self.is_stopping.send_replace(true);
                 return Ok(());
             }
-            if let Ok(damage) = tokio::time::timeout(BASE_CHECK_INTERVAL, &mut scrub).await {
-                print_notice(format_args!(
-                    "warning: {damage}; adding a base, so that later points can be restored"
-                ));
-                latest_base = None;
+            // A prune is never cancelled, because its deletes could then meet the next base's files.
+            let mut scrub = std::pin::pin!(self.scrubs.wait_for_damage(copier, base.name));
+            while !has_found_damage {
+                self.prune_if_due(copier).await?;
+                match tokio::time::timeout(BASE_CHECK_INTERVAL, &mut scrub).await {
+                    Ok(damage) if damage.is_file_failure() => {
+                        print_notice(format_args!(
+                            "warning: {damage}; adding a base, so that later points can be restored"
+                        ));
+                        self.mark_base_broken(copier.timeline(), base.name).await?;
+                        has_found_damage = true;
+                    }
+                    Ok(error) => return Err(error.into()),
+                    Err(_) if is_due(&base) => break,
+                    Err(_) => {}
+                }
             }
-        }
-    }
-
-    /// Scrubs the newest base and its log repeatedly, until one of their files is missing or altered.
-    async fn wait_for_damage(&self) -> ArchiveError {
-        let mut interval = MIN_SCRUB_INTERVAL;
-        let throttle = async |size_bytes: usize| {
-            tokio::time::sleep(Duration::from_secs_f64(size_bytes as f64 / SCRUB_BYTES_PER_S)).await;
-        };
-        loop {
-            tokio::time::sleep(interval).await;
-            // The log's writes report an outage of the store.
-            if let Err(damage @ ArchiveError::Damaged { .. }) =
-                scrub_newest_point(&self.store, throttle).await
-            {
-                return damage;
-            }
-            interval = MAX_SCRUB_INTERVAL.min(interval * 2);
         }
     }
 
@@ -260,21 +295,23 @@ impl Archiver {
         self.lock.renew().await?;
         let base = match pending_base {
             Some(base) => base,
-            None => PendingBase::create(&self.session).await?,
+            None => PendingBase::create(self.session).await?,
         };
         let (timeline, end) = (copier.timeline(), copier.wait_for_record(base.name.seq).await);
         let log_offset_bytes = -(copier.get_progress().written_bytes as i64);
-        let head = read_log_head(&self.session).await?;
+        let head = read_log_head(self.session).await?;
         ensure!(
             head.contains_cursor(base.head.cursor)
                 && head.contains_cursor(timeline.create_cursor(end.seq, end.branch)),
             "the base is not of the history of timeline {}",
             timeline.number
         );
-        base.upload_files(&self.store, &RangePaths::load(&self.store, &self.lock).await?).await?;
-        base.commit(&self.store, timeline).await?;
+        base.upload_files(self.store, &RangePaths::load(self.store, &self.lock).await?).await?;
+        base.commit(self.store, timeline).await?;
+        // While cluster time stands still, a base has the name of the one that it replaces.
+        self.store.remove_files(vec![timeline.format_broken_mark_path(&base.name)]).await?;
         print_notice(format_args!("timeline {} has a new base at seq {}", timeline.number, base.name.seq));
-        self.last_summary.replace(Some(base.backup.summary.clone()));
+        self.last_added_base.replace(Some((base.name, base.backup.summary.clone())));
         Ok(LatestBase {
             name: base.name,
             size_bytes: base.backup.manifest.get_total_bytes(),
@@ -282,13 +319,29 @@ impl Archiver {
         })
     }
 
-    /// `time_ms` is cluster time, so this machine's clock deletes nothing.
-    async fn prune_if_due(&self, time_ms: u64) -> Result<(), ArchiveError> {
+    /// A prune that fails is reported. Only a single backup fails with it, if the store does.
+    async fn prune_if_due(&self, copier: &LogCopier<'_>) -> anyhow::Result<()> {
         let Some(retention) = self.retention.filter(|_| Instant::now() >= self.next_prune_at.get()) else {
             return Ok(());
         };
         self.next_prune_at.set(Instant::now() + MAX_PRUNE_INTERVAL.min(retention / PRUNES_PER_RETENTION));
-        let cutoff = Duration::from_millis(time_ms).saturating_sub(retention);
-        prune_archive(&self.store, &self.lock, cutoff.as_millis() as u64).await
+        let compute_cutoff_ms =
+            |time_ms| Duration::from_millis(time_ms).saturating_sub(retention).as_millis() as u64;
+        let cutoff = Cutoff {
+            cluster_time_ms: compute_cutoff_ms(copier.get_progress().end.time_ms),
+            local_time_ms: compute_cutoff_ms(read_unix_time_ms()),
+        };
+        let prune = async {
+            let Some(plan) = plan_prune(self.store, cutoff).await? else { return Ok(()) };
+            self.scrubs.first_kept.set(self.scrubs.first_kept.get().max(plan.first_kept));
+            plan.remove_files(self.store, &self.lock).await
+        };
+        match prune.await {
+            Err(error) if self.should_follow || error.is_file_failure() => {
+                print_notice(format_args!("warning: cannot prune the archive: {error}"));
+                Ok(())
+            }
+            result => Ok(result?),
+        }
     }
 }

@@ -43,7 +43,7 @@ impl PendingBase {
         Ok(Self { backup, name, head })
     }
 
-    /// Stores the range files. One that an earlier base has stored is shared only if it is intact.
+    /// Stores the range files, and reads them back. One that an earlier base has stored is shared only if it is intact.
     pub async fn upload_files(&self, store: &Store, paths: &RangePaths) -> anyhow::Result<()> {
         transfer_files(
             "copying a base",
@@ -52,12 +52,12 @@ impl PendingBase {
                 let (files, store, path) =
                     (self.backup.files.clone(), store.clone(), paths.choose_path(range.file_hash));
                 async move {
-                    if store
-                        .read_optional_bytes(&path)
-                        .await?
-                        .is_none_or(|bytes| range.check_contents(&bytes).is_err())
-                    {
-                        store.write_bytes(&path, files.download_file(range_index, &range).await?).await?;
+                    // An unreadable file is replaced too. If the store has failed, so does the write.
+                    let stored = store.read_optional_bytes(&path).await;
+                    if !matches!(stored, Ok(Some(bytes)) if range.check_contents(&bytes).is_ok()) {
+                        store
+                            .write_and_compare(&path, files.download_file(range_index, &range).await?)
+                            .await?;
                     }
                     Ok(())
                 }

@@ -4,18 +4,16 @@ use std::cell::Cell;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytes::Bytes;
 use curlew_archive::{HeadFile, LogFile, LogName, Store, TimelineName};
-use curlew_protocol::admin::{AdminRequest, ArchiveRequest, BatchPage};
-use curlew_protocol::codec::take_link_message;
-use curlew_state::{Batch, BatchId};
+use curlew_protocol::admin::{AdminRequest, ArchiveRequest};
 use curlew_types::Seq;
 use serde::de::IgnoredAny;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::log_source::{Batches, UNCONFIRMED_TIMEOUT, read_batches};
 use super::retry::RetryPolicy;
 use crate::admin_session::AdminSession;
 
@@ -60,9 +58,8 @@ pub struct LogCopier<'a> {
     read_request: Notify,
 }
 
-/// Has the nodes keep their logs from record `from` for the archive in `store`.
-pub async fn hold_log(session: &AdminSession, store: &Store, from: Seq) -> anyhow::Result<()> {
-    let id = xxh3_64(store.target().to_string().as_bytes()) as u32;
+/// Has the nodes keep their logs from record `from` for the archive whose hold is `id`.
+pub async fn hold_log(session: &AdminSession, id: u32, from: Seq) -> anyhow::Result<()> {
     session.send::<IgnoredAny>(AdminRequest::Archive(ArchiveRequest::HoldLog { id, from })).await?;
     Ok(())
 }
@@ -113,11 +110,11 @@ impl<'a> LogCopier<'a> {
         Ok(tokio::try_join!(self.read_pages(sender), self.write_pages(receiver))?.0)
     }
 
-    /// Keeps a hold on the records that the timeline lacks, also while the store fails.
-    pub async fn renew_holds(&self) -> Infallible {
+    /// Keeps the hold `hold_id` on the records that the timeline lacks, also while the store fails.
+    pub async fn renew_holds(&self, hold_id: u32) -> Infallible {
         loop {
             // The reads report a cluster that does not answer.
-            _ = hold_log(self.session, self.store, self.get_progress().end.seq.next()).await;
+            _ = hold_log(self.session, hold_id, self.get_progress().end.seq.next()).await;
             tokio::time::sleep(HOLD_INTERVAL).await;
         }
     }
@@ -126,22 +123,20 @@ impl<'a> LogCopier<'a> {
         let (mut end, mut last_id, mut last_time_ms) = (self.get_progress().end, None, 0);
         loop {
             let is_last_round = self.is_stopping.get();
-            let read_page = async || anyhow::Ok((Instant::now(), self.read_page(end).await?));
+            let after = self.timeline.create_cursor(end.seq, end.branch);
+            let read_page = async || {
+                anyhow::Ok((
+                    Instant::now(),
+                    read_batches(self.session, after, last_id, UNCONFIRMED_TIMEOUT).await?,
+                ))
+            };
             let (sent_at, page) = self.retry.run_step("read the cluster's log", read_page).await?;
-            let (encoded, applied_seq, time_ms) = match page {
-                BatchPage::Batches { entries, applied_seq, time_ms } => (entries.0, applied_seq, time_ms),
-                BatchPage::Missing(reason) => return Ok(CopyEnd::Gap(reason)),
-                BatchPage::OtherHistory => {
-                    return Ok(CopyEnd::Gap("the cluster was restored, recovered or rolled back".into()));
-                }
+            let Batches { entries, last, applied_seq, time_ms } = match page {
+                Ok(batches) => batches,
+                Err(reason) => return Ok(CopyEnd::Gap(reason)),
             };
-            let entries = match split_entries(&encoded, &mut last_id) {
-                Ok(entries) => entries,
-                Err(error) => return Ok(CopyEnd::Gap(format!("the node's log is inconsistent: {error:#}"))),
-            };
-            if let Some(entry) = entries.last() {
-                end = read_batch_end(entry)?;
-                last_time_ms = end.time_ms;
+            if let Some((id, batch_end)) = last {
+                (last_id, end, last_time_ms) = (Some(id), batch_end, batch_end.time_ms);
             }
             let has_every_record = end.seq >= applied_seq;
             if has_every_record {
@@ -156,22 +151,6 @@ impl<'a> LogCopier<'a> {
                 _ = tokio::time::timeout_at(sent_at + READ_INTERVAL, self.read_request.notified()).await;
             }
         }
-    }
-
-    /// Reads the batches after `end`. They count as missing only if no endpoint that answers has them.
-    async fn read_page(&self, end: HeadFile) -> anyhow::Result<BatchPage> {
-        let after = self.timeline.create_cursor(end.seq, end.branch);
-        let request = AdminRequest::Archive(ArchiveRequest::ReadBatches { after });
-        let page = self.session.send(request.clone()).await?;
-        if matches!(page, BatchPage::Missing(_)) {
-            for index in 0..self.session.connection.endpoints.urls().len() {
-                self.session.select_endpoint(index);
-                if let page @ BatchPage::Batches { .. } = self.session.send(request.clone()).await? {
-                    return Ok(page);
-                }
-            }
-        }
-        Ok(page)
     }
 
     /// Files are written one after the other, so a timeline never has a hole, even for a moment.
@@ -205,24 +184,4 @@ impl<'a> LogCopier<'a> {
             .run_step("write to the archive", async || Ok(self.store.write_file(path, value).await?))
             .await
     }
-}
-
-/// Splits a page into its batches, and checks that each was executed on the one before, starting with `last_id`.
-fn split_entries(mut encoded: &[u8], last_id: &mut Option<BatchId>) -> anyhow::Result<Vec<Bytes>> {
-    let mut entries = Vec::new();
-    while !encoded.is_empty() {
-        let entry: Bytes = take_link_message(&mut encoded)?;
-        let (id, predecessor) = Batch::decode_ids(&Batch::decompress(&entry)?)?;
-        let expected = last_id.replace(id).unwrap_or(predecessor);
-        ensure!(predecessor == expected, "batch {id:?} follows {predecessor:?}, expected {expected:?}");
-        entries.push(entry);
-    }
-    Ok(entries)
-}
-
-fn read_batch_end(entry: &Bytes) -> anyhow::Result<HeadFile> {
-    let bytes = Batch::decompress(entry)?;
-    let batch = Batch::decode(&bytes)?;
-    let record = batch.records.last().context("a batch has no records")?;
-    Ok(HeadFile { seq: record.seq, branch: batch.id.get_branch(), time_ms: record.time_ms })
 }

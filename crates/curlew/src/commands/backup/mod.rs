@@ -3,8 +3,10 @@
 mod archiver;
 mod bases;
 mod log_copier;
+mod log_source;
 mod node_backup;
 mod retry;
+mod scrubs;
 
 use std::path::Path;
 use std::time::Duration;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use anyhow::Context;
 use curlew_archive::{Target, format_time};
 use curlew_protocol::admin::BackupSummary;
+use curlew_types::Seq;
 use serde_json::json;
 use tokio::task::block_in_place;
 
@@ -21,7 +24,7 @@ use crate::backup_directory::BackupWriter;
 use crate::backup_source::{open_archive, read_timelines};
 use crate::connection::ConnectionOptions;
 use crate::file_transfers::transfer_files;
-use crate::output::print_result;
+use crate::output::{print_notice, print_result};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -58,10 +61,20 @@ async fn list_archive(target: &Target) -> anyhow::Result<()> {
     let store = open_archive(target).await?.with_context(|| format!("{target} is not an archive"))?;
     read_timelines(&store).await?.iter().try_for_each(|timeline| {
         let format_point = |seq, time_ms| json!({ "seq": seq, "time": format_time(time_ms) });
+        // An alert on the age of `end.time` must fire while that point cannot be restored.
+        let end = if timeline.find_unbroken_base().is_some() {
+            format_point(timeline.end.seq, timeline.end.time_ms)
+        } else {
+            print_notice(format_args!(
+                "warning: no base of timeline {} is known to lead to its last record, seq {}",
+                timeline.name.number, timeline.end.seq
+            ));
+            format_point(Seq(0), 0)
+        };
         print_result(json!({
             "timeline": timeline.name.number,
             "bases": Vec::from_iter(timeline.bases.iter().map(|base| format_point(base.seq, base.time_ms))),
-            "end": format_point(timeline.end.seq, timeline.end.time_ms),
+            "end": end,
         }))
     })
 }
@@ -78,7 +91,9 @@ async fn copy_to_directory(session: &AdminSession, path: &Path) -> anyhow::Resul
                 // An interrupted backup may have stored it.
                 if block_in_place(|| store.scrub_range(&range)).is_err() {
                     let contents = files.download_file(range_index, &range).await?;
-                    block_in_place(|| store.store_range(&range, &contents))?;
+                    block_in_place(|| {
+                        store.store_range(&range, &contents).and_then(|()| store.scrub_range(&range))
+                    })?;
                 }
                 Ok(())
             }

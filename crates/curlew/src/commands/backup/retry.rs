@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use curlew_archive::ArchiveError;
 use curlew_client::HttpError;
 
+use super::log_source::NewerRelease;
 use crate::output::print_notice;
 
 const MIN_DELAY: Duration = Duration::from_millis(100);
@@ -16,9 +17,13 @@ pub struct RetryPolicy {
     pub max_delay: Option<Duration>,
 }
 
-/// Returns whether only the operator can end `error`: a refused token, or a second writer.
+/// Returns whether only the operator can end `error`: a refused token, a second writer, another cluster's archive, or a
+/// newer release's data.
 fn is_permanent(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(ArchiveError::Locked(_)))
+    matches!(
+        error.downcast_ref(),
+        Some(ArchiveError::Locked(_) | ArchiveError::InvalidTarget(_) | ArchiveError::UnknownVersion { .. })
+    ) || error.is::<NewerRelease>()
         || matches!(error.downcast_ref(), Some(HttpError::Refused(refusal)) if matches!(refusal.http_status(), 401 | 403))
 }
 

@@ -1,0 +1,63 @@
+//! Which clusters an archive belongs to, and the id under which it holds their logs.
+
+use curlew_protocol::admin::LogHead;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::error::{ArchiveError, Result};
+use crate::store::Store;
+use crate::timeline::list_timelines;
+
+const RANDOM_ID_PATH: &str = "id";
+
+fn format_cluster_path(cluster_id: u64) -> String {
+    format!("cluster-{cluster_id:016x}")
+}
+
+impl Store {
+    /// Returns the id of the archive's hold on the nodes' logs. It differs between archives with equal targets, as on
+    /// two machines, and between an archive and a copy of it at another target. Only the writer may call it.
+    pub async fn load_hold_id(&self) -> Result<u32> {
+        // A replaced id costs only an hour of the earlier id's hold.
+        let random_id = match self.read_optional_bytes(RANDOM_ID_PATH).await {
+            Ok(Some(random_id)) => random_id,
+            Ok(None) | Err(_) => {
+                let random_id = bytes::Bytes::from(format!("{:032x}\n", rand::random::<u128>()));
+                self.write_bytes(RANDOM_ID_PATH, random_id.clone()).await?;
+                random_id
+            }
+        };
+        Ok(xxh3_64_with_seed(self.target().to_string().as_bytes(), xxh3_64(&random_id)) as u32)
+    }
+
+    /// Records that the cluster `cluster_id` was restored from this archive.
+    pub async fn add_restored_cluster(&self, cluster_id: u64) -> Result<()> {
+        self.create_empty_file(&format_cluster_path(cluster_id)).await.map(drop)
+    }
+
+    /// Refuses a cluster that is neither one of the archive's nor restored from one. Its data would become the newest
+    /// point, and `--retain` would delete the real cluster's.
+    pub async fn check_cluster(&self, head: &LogHead) -> Result<()> {
+        let timelines = list_timelines(self).await?;
+        // A restore from a single backup or from a read-only archive leaves no file. Its cluster has the records of a
+        // branch with a random name. `Branch::FIRST` is no evidence, because every cluster starts in it.
+        let is_related = timelines.iter().any(|timeline| {
+            let branches = timeline
+                .bases
+                .iter()
+                .map(|base| base.branch)
+                .chain([timeline.name.branch, timeline.end.branch]);
+            timeline.name.cluster_id == head.cluster_id
+                || branches.filter(|branch| branch.is_random()).any(|branch| head.has_records_of(branch))
+        });
+        if timelines.is_empty()
+            || is_related
+            || self.list_directory("").await?.contains(&format_cluster_path(head.cluster_id))
+        {
+            return Ok(());
+        }
+        Err(ArchiveError::InvalidTarget(format!(
+            "{} is the archive of another cluster, and this one was not restored from it; choose a new target",
+            self.target()
+        )))
+    }
+}
