@@ -72,7 +72,7 @@ The times reuse the clock reading of the call's metric, plus one for each batch.
 
 ## Damage and replaced writers
 
-`--follow` checked its files only at its start, and only by their names. It now rereads the newest base and the log after it, and adds a base if one fails. Rereading the whole retention was rejected: a week has over a million log files, and no base can repair an older one.
+`--follow` checked its files only at its start, and only by their names. It now rereads the newest base and the log after it, and adds a base if one fails. Rereading the whole retention was rejected at first: a week has over a million log files, and no base can repair an older one. [It was added later](bugs/backup-reports-unrestorable-archive.md).
 
 A pruner that is paused after its last check of the lease can delete files at any later time, and S3 cannot fence a delete. Refusing a base that uses such a file could block for ever, because a node keeps an unchanged range.
 So the new writer stores a copy under its own lease id. Reading the code showed two more orders: the pruner listed range files after the bases, and it took a released lease for its own. It now lists them first, and a release empties the lease file.

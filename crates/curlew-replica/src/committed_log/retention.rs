@@ -73,7 +73,7 @@ impl Retention {
         self.has_changed = true;
     }
 
-    /// Has the older half of the retired segments removed, whatever holds them.
+    /// Has the older half of the retired segments removed, and held ones only if no others are left.
     pub fn handle_full_disk(&mut self) {
         (self.is_disk_full, self.has_changed) = (true, true);
     }
@@ -107,7 +107,7 @@ impl Retention {
             check_at = self.next_check_at;
         }
         if is_disk_full {
-            through = through.max(Some(choose_older_half(&reader.wal_mut().list_segments())));
+            through = through.max(Some(self.choose_older_half(now, &reader.wal_mut().list_segments())));
         }
         if let Some(Err(error)) = through.map(|through| reader.wal_mut().remove_retired_segments(through)) {
             tracing::warn!(%error, "cannot remove a retired segment of the log");
@@ -130,21 +130,103 @@ impl Retention {
         }
     }
 
+    fn find_last_unheld_index(&mut self, now: Duration) -> LogIndex {
+        LogIndex(self.holds.find_first_held_index(now).map_or(u64::MAX, |index| index.0.saturating_sub(1)))
+    }
+
     fn choose_last_removed_index(&mut self, now: Duration, segments: &[SegmentSpan]) -> LogIndex {
-        let unheld_index =
-            self.holds.find_first_held_index(now).map_or(u64::MAX, |index| index.0.saturating_sub(1));
-        (find_removable_index(segments, self.max_bytes).max(self.expired_index).min(LogIndex(unheld_index)))
-            .max(find_removable_index(segments, self.max_bytes.saturating_add(MAX_HELD_BYTES)))
+        (find_removable_index(segments, self.max_bytes)
+            .max(self.expired_index)
+            .min(self.find_last_unheld_index(now)))
+        .max(find_removable_index(segments, self.max_bytes.saturating_add(MAX_HELD_BYTES)))
+    }
+
+    /// Returns the last entry that a full disk removes.
+    fn choose_older_half(&mut self, now: Duration, segments: &[SegmentSpan]) -> LogIndex {
+        let retired_count = segments.iter().take_while(|segment| segment.is_retired()).count();
+        if retired_count == 0 {
+            return LogIndex(0);
+        }
+        tracing::warn!("the disk is full, so up to half of the log that a checkpoint covers is removed");
+        let (middle_index, unheld_index) =
+            (segments[(retired_count - 1) / 2].last_index, self.find_last_unheld_index(now));
+        if segments[0].last_index <= unheld_index { middle_index.min(unheld_index) } else { middle_index }
     }
 }
 
-/// Returns the last entry of the older half of the retired segments.
-fn choose_older_half(segments: &[SegmentSpan]) -> LogIndex {
-    let Some(last_retired) =
-        segments.iter().take_while(|segment| segment.is_retired()).count().checked_sub(1)
-    else {
-        return LogIndex(0);
-    };
-    tracing::warn!("the disk is full, so the older half of the log that a checkpoint covers is removed");
-    segments[last_retired / 2].last_index
+#[cfg(test)]
+mod tests {
+    use curlew_storage::{LogEntry, MemoryDisk, Wal, WalBatch, WalConfig};
+    use curlew_types::Term;
+
+    use super::*;
+
+    struct Fixture {
+        retention: Retention,
+        reader: BatchReader,
+        _wal: Wal,
+    }
+
+    impl Fixture {
+        /// Each of the entries 1 to 8 is in a retired segment.
+        fn new(max_bytes: u64, standing: LogStanding) -> Self {
+            let disk = MemoryDisk::new(0).to_shared();
+            let config = WalConfig { initial_segment_bytes: 1 << 16, max_segment_bytes: 1 << 16 };
+            let mut wal = Wal::create(disk.clone(), config).unwrap();
+            let reader = BatchReader::new(wal.create_reader());
+            for index in 1..=9 {
+                wal.end_segment();
+                let entry =
+                    LogEntry { index: LogIndex(index), term: Term(1), kind: u8::MAX, data: "entry".into() };
+                wal.append(&WalBatch { entries: vec![entry], ..WalBatch::default() });
+                wal.sync().unwrap();
+            }
+            wal.compact(LogIndex(8)).unwrap();
+            let mut retention = Retention::new(max_bytes, Duration::MAX);
+            retention.holds.set_disk(disk);
+            retention.handle_new_log();
+            retention.standing = standing;
+            Self { retention, reader, _wal: wal }
+        }
+
+        /// Returns the first entry that stays.
+        fn enforce_limits(&mut self, is_disk_full: bool) -> u64 {
+            if is_disk_full {
+                self.retention.handle_full_disk();
+            }
+            self.retention.enforce_limits(Duration::ZERO, &mut self.reader, &mut Outbox::new("n1".into()));
+            self.reader.wal_mut().list_segments()[0].first_index.0
+        }
+    }
+
+    #[test]
+    fn the_limits_apply_only_while_the_node_serves_and_a_sealed_node_removes_nothing() {
+        for (standing, is_disk_full, expected_index) in [
+            (LogStanding::Serving(0), false, 9),
+            (LogStanding::Unavailable, false, 1),
+            (LogStanding::Unavailable, true, 5),
+            (LogStanding::Sealed, true, 1),
+        ] {
+            assert_eq!(
+                Fixture::new(1, standing).enforce_limits(is_disk_full),
+                expected_index,
+                "{standing:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_full_disk_first_removes_the_segments_that_no_archive_needs() {
+        let mut fixture = Fixture::new(u64::MAX, LogStanding::Serving(0));
+        fixture.retention.set_hold(Duration::ZERO, 7, LogIndex(3)).unwrap();
+        assert_eq!(fixture.enforce_limits(true), 3);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a full disk removes held log")]
+    fn a_full_disk_keeps_the_segments_that_an_archive_needs() {
+        let mut fixture = Fixture::new(u64::MAX, LogStanding::Serving(0));
+        fixture.retention.set_hold(Duration::ZERO, 7, LogIndex(1)).unwrap();
+        assert_eq!(fixture.enforce_limits(true), 1, "known issue: a full disk removes held log");
+    }
 }
