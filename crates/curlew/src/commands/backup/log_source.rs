@@ -23,11 +23,13 @@ const UNCONFIRMED_RETRY_DELAY: Duration = Duration::from_millis(500);
 #[error("{0}; the newer release continues the timeline")]
 pub struct NewerRelease(String);
 
+/// A batch's id, and its last record.
+type BatchEnd = (BatchId, HeadFile);
+
 /// Consecutive batches.
 pub struct Batches {
     pub entries: Vec<Bytes>,
-    /// The id of the last, and its last record.
-    pub last: Option<(BatchId, HeadFile)>,
+    pub last: Option<BatchEnd>,
     /// The node's last applied record.
     pub applied_seq: Seq,
     /// The cluster time at which that was the last one.
@@ -93,7 +95,7 @@ pub async fn read_batches(
 fn split_entries(
     mut encoded: &[u8],
     mut last_id: Option<BatchId>,
-) -> anyhow::Result<(Vec<Bytes>, Option<(BatchId, HeadFile)>)> {
+) -> anyhow::Result<(Vec<Bytes>, Option<BatchEnd>)> {
     let mut entries = Vec::new();
     while !encoded.is_empty() {
         let entry: Bytes = take_link_message(&mut encoded)?;
