@@ -105,7 +105,7 @@ pub(super) fn remove_connection(shard: &mut ShardState, id: ConnectionId) {
         shard.flush_queue.end_loan(&mut connection.flush_state);
         shard.timers.remove(&(connection.timer_at, id));
         shard.config.connections.decrement();
-        connection.outbox.consume(&mut shard.output_pool, connection.outbox.len());
+        connection.outbox.release_memory(&mut shard.output_pool);
         shard.statistics.stalled_count -= usize::from(connection.stalled_since.is_some());
         shard.statistics.finish_delivery(id, false);
     }

@@ -108,8 +108,15 @@ pub(super) fn take_probe(shard: &mut ShardState) -> Option<Output> {
     Some(Output::Send { link, requests: vec![LinkRequest::SpentCredits(credits)] })
 }
 
+pub(super) fn set_unsent_bytes(shard: &mut ShardState, id: ConnectionId, size_bytes: usize) {
+    if let Some(connection) = shard.connections.get_mut(id) {
+        connection.outbox.set_unsent_bytes(&mut shard.output_pool, size_bytes);
+    }
+}
+
 pub(super) fn handle_writable(shard: &mut ShardState, now: Duration, id: ConnectionId) {
     shard.now = now;
+    set_unsent_bytes(shard, id, 0);
     if let Some(connection) = shard.connections.get_mut(id)
         && connection.flush_state == FlushState::Blocked
     {

@@ -13,6 +13,7 @@ mod balance;
 mod block_store;
 mod bulk_targets;
 mod byte_queue;
+mod call_shares;
 mod calls;
 mod check_queue;
 mod closing;
@@ -147,6 +148,12 @@ impl Core {
     /// Reports that the socket of connection `id` accepts bytes again.
     pub fn handle_writable(&mut self, now: Duration, id: ConnectionId) {
         delivery::handle_writable(&mut self.shard, now, id)
+    }
+
+    /// Reports that the caller keeps `size_bytes` of the accepted writes to connection `id`, until the next report or
+    /// [`Core::handle_writable`].
+    pub(crate) fn set_unsent_bytes(&mut self, id: ConnectionId, size_bytes: usize) {
+        delivery::set_unsent_bytes(&mut self.shard, id, size_bytes)
     }
 
     /// Reports that the thread to which connection `id` was lent has made its write.

@@ -30,6 +30,8 @@ pub(super) struct OutboxBuffer {
     event_end: usize,
     /// The length of the prefix that ends with the last frame of the watches.
     watch_end: usize,
+    /// What the socket's owner still holds of the consumed bytes, such as a TLS record that the kernel has refused.
+    unsent_bytes: usize,
 }
 
 impl OutboxBuffer {
@@ -64,13 +66,15 @@ impl OutboxBuffer {
     /// Returns its part of the size of `pool`. A shared block is divided equally between its references.
     pub fn measure_share(&self, pool: &OutputPool) -> usize {
         let keys = self.blocks.iter().flat_map(|blocks| &blocks.keys);
-        self.tail.len() + keys.map(|&key| pool.blocks.measure_reference(key)).sum::<usize>()
+        self.tail.len()
+            + self.unsent_bytes
+            + keys.map(|&key| pool.blocks.measure_reference(key)).sum::<usize>()
     }
 
     /// Lets `write` append to it.
     pub fn append(&mut self, pool: &mut OutputPool, write: impl FnOnce(&mut Vec<u8>)) {
         let added_bytes = self.tail.append(write);
-        pool.tail_bytes += added_bytes;
+        pool.private_bytes += added_bytes;
         pool.appended_bytes = pool.appended_bytes.wrapping_add(added_bytes);
         if added_bytes > BLOCK_BYTES {
             self.move_tail_to_blocks(pool, added_bytes);
@@ -88,7 +92,7 @@ impl OutboxBuffer {
             .keys
             .extend(shared.rchunks(BLOCK_BYTES).rev().map(|bytes| pool.blocks.insert_shared_block(bytes)));
         blocks.remaining_bytes += tail.len();
-        pool.tail_bytes -= tail.len();
+        pool.private_bytes -= tail.len();
     }
 
     /// Removes the first `byte_count` bytes.
@@ -109,7 +113,21 @@ impl OutboxBuffer {
             self.blocks.take_if(|blocks| blocks.keys.is_empty());
         }
         self.tail.consume(byte_count);
-        pool.tail_bytes -= byte_count;
+        pool.private_bytes -= byte_count;
+    }
+
+    pub fn set_unsent_bytes(&mut self, pool: &mut OutputPool, size_bytes: usize) {
+        pool.private_bytes =
+            pool.private_bytes - std::mem::replace(&mut self.unsent_bytes, size_bytes) + size_bytes;
+    }
+
+    pub fn holds_memory(&self) -> bool {
+        self.len() + self.unsent_bytes > 0
+    }
+
+    pub fn release_memory(&mut self, pool: &mut OutputPool) {
+        self.consume(pool, self.len());
+        self.set_unsent_bytes(pool, 0);
     }
 
     /// Records that its last bytes are events.
@@ -170,7 +188,7 @@ mod tests {
             }
             assert_eq!(outbox.len(), expected.len());
         }
-        outboxes.iter_mut().for_each(|(outbox, expected)| outbox.consume(&mut pool, expected.len()));
+        outboxes.iter_mut().for_each(|(outbox, _)| outbox.release_memory(&mut pool));
         assert_eq!(pool.get_size_bytes(), 0);
     }
 }

@@ -41,7 +41,7 @@ pub(super) fn enforce_output_limit(shard: &mut ShardState) {
 
 /// Resets connections in the order in which they stalled, while the pool `is_full`.
 fn evict_stalled_connections(shard: &mut ShardState, is_full: impl Fn(&ShardState) -> bool) {
-    let holders = shard.connections.iter().filter(|(_, connection)| !connection.outbox.is_empty());
+    let holders = shard.connections.iter().filter(|(_, connection)| connection.outbox.holds_memory());
     let stalls = holders.filter_map(|(id, connection)| Some((connection.stalled_since?, id)));
     let mut stalls: Vec<_> =
         stalls.filter(|&(since, _)| shard.now >= since + FULL_POOL_STALL_TIMEOUT).collect();
@@ -65,7 +65,9 @@ fn evict_largest_callers(
     let identify_caller =
         |connection: &Connection| Caller::identify(&connection.identity.auth, connection.address);
     let (mut bytes_by_caller, mut holders) = (HashMap::<_, usize>::new(), Vec::new());
-    for (id, connection) in shard.connections.iter().filter(|(_, connection)| !connection.outbox.is_empty()) {
+    for (id, connection) in
+        shard.connections.iter().filter(|(_, connection)| connection.outbox.holds_memory())
+    {
         let (caller, held_bytes) =
             (identify_caller(connection), connection.outbox.measure_share(&shard.output_pool));
         *bytes_by_caller.entry(caller.clone()).or_default() += held_bytes;

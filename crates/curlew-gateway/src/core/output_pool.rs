@@ -24,8 +24,8 @@ const MIN_REPORTED_CHANGE_BYTES: usize = 64 << 10;
 
 pub(super) struct OutputPool {
     pub blocks: BlockStore,
-    /// The outboxes' bytes that are in no block.
-    pub tail_bytes: usize,
+    /// The outboxes' bytes that are in no block, and those that their sockets have taken but not sent.
+    pub private_bytes: usize,
     /// The bytes that have ever entered an outbox, modulo the range of the type.
     pub appended_bytes: usize,
     shard_limit_bytes: usize,
@@ -42,7 +42,7 @@ impl OutputPool {
     pub fn new(config: &GatewayConfig) -> Self {
         Self {
             blocks: BlockStore::default(),
-            tail_bytes: 0,
+            private_bytes: 0,
             appended_bytes: 0,
             shard_limit_bytes: config.queue_bytes / config.shard_count.max(1),
             gateway_limit_bytes: config.queue_bytes,
@@ -54,7 +54,7 @@ impl OutputPool {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.tail_bytes + self.blocks.get_size_bytes()
+        self.private_bytes + self.blocks.get_size_bytes()
     }
 
     fn get_other_shards_bytes(&self) -> usize {

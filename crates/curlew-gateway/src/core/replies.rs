@@ -40,7 +40,11 @@ pub(super) fn submit_call(
     if !matches!(call.mode, CallMode::Query { .. }) {
         shard.upstream.extend_standby(shard.now);
     }
-    let refusal = admission.and_then(|()| shard.check_request_capacity()).err();
+    let pending_bytes = shard.get_pending_bytes();
+    let refusal = admission
+        .and_then(|()| shard.check_request_capacity())
+        .and_then(|()| shard.call_shares.charge_call(id, &call, pending_bytes, shard.queue_limit_bytes))
+        .err();
     let is_sequential = frame
         .is_none_or(|(connection, _)| shard.now < shard.connections[connection].answered_at + SEQUENTIAL_GAP);
     shard.calls.submit_call(shard.now, id, call, CallSource { frame, is_sequential, http_options }, refusal);
@@ -75,6 +79,7 @@ pub(super) fn deliver_answers(shard: &mut ShardState) {
     while let Some(Answer { id, frame, mut result, cursor, is_query, retry_after_ms }) =
         shard.calls.pop_answer()
     {
+        shard.call_shares.release_call(id);
         if let Some(mean_ms) = retry_after_ms {
             let draw_delay_ms = || shard.rng.random_range(mean_ms / 2..=mean_ms * 3 / 2);
             result = result.map_err(|error| add_retry_hint(error, draw_delay_ms));

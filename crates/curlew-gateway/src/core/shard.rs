@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use slotmap::SlotMap;
 
 use super::admin::AdminLinks;
+use super::call_shares::CallShares;
 use super::calls::CallTable;
 use super::connection::Connection;
 use super::grants::Grants;
@@ -58,6 +59,7 @@ pub(super) struct ShardState {
     pub service: ServiceState,
     pub requests: RequestTable,
     pub calls: CallTable,
+    pub call_shares: CallShares,
     pub request_windows: RequestWindows,
     pub shapes: LinkShapes,
     pub input_coalescing: InputCoalescing,
@@ -96,6 +98,7 @@ impl ShardState {
             service: ServiceState::default(),
             requests: RequestTable::default(),
             calls: CallTable::new(config.slow_call_time),
+            call_shares: CallShares::default(),
             request_windows: RequestWindows::new(config.link_window_bytes),
             shapes: LinkShapes::default(),
             input_coalescing: InputCoalescing::default(),
@@ -167,13 +170,17 @@ impl ShardState {
         unix_time_ms + self.now.saturating_sub(set_at).as_millis() as u64
     }
 
+    /// Returns the size of the unanswered calls and other requests.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.requests.get_size_bytes() + self.calls.get_size().1
+    }
+
     /// Returns why the shard takes no further call or other request now, if it does not.
     pub fn check_request_capacity(&self) -> Result<(), CallError> {
         if let Some(reason) = self.service.get_call_refusal() {
             return Err(reason.to_error());
         }
-        let pending_bytes = self.requests.get_size_bytes() + self.calls.get_size().1;
-        if pending_bytes.max(self.request_windows.get_held_bytes()) >= self.queue_limit_bytes {
+        if self.get_pending_bytes().max(self.request_windows.get_held_bytes()) >= self.queue_limit_bytes {
             return Err(CallError::system(
                 SystemCode::Overloaded,
                 "too many requests await an answer; retry",

@@ -18,7 +18,7 @@ pub(super) fn take_statistics(shard: &mut ShardState) -> (Counts, Sizes) {
         room_count,
         history_reader_count: shard.history.count_readers(),
         request_count: shard.requests.count_pending() + shard.calls.get_size().0,
-        request_bytes: shard.requests.get_size_bytes() + shard.calls.get_size().1,
+        request_bytes: shard.get_pending_bytes(),
         outbox_bytes: shard.output_pool.get_size_bytes(),
         room_buffer_bytes,
         watch_count,

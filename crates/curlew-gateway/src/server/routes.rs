@@ -357,7 +357,7 @@ impl Router {
         let limit_bytes =
             if auth.is_admin() && name == DEPLOY_PROCEDURE { MAX_DEPLOY_BYTES } else { MAX_REQUEST_BYTES };
         let caller = Caller::identify(&auth, client.address);
-        let body = self.bodies.read(incoming, limit_bytes, caller.clone()).await.map_err(|error| {
+        let mut body = self.bodies.read(incoming, limit_bytes, caller.clone()).await.map_err(|error| {
             // An expired token has lost the larger limit of a deploy.
             let is_final = error.system_code() == Some(SystemCode::RequestTooLarge) && refusal.is_none();
             if is_final { error } else { refuse_attempt(error) }
@@ -371,7 +371,8 @@ impl Router {
         check_age(&head.headers, arrived_ms, input_age, false).map_err(refuse_attempt)?;
         let is_admin = auth.is_admin();
         let payload = parse_arguments("the body", &body.bytes)?;
-        drop(body);
+        // Its reservation stays, and covers the arguments while they wait for the shard.
+        body.bytes = Vec::new();
         let fingerprint = compute_fingerprint(&call_id, &name, &payload);
         let arguments = Arguments { payload, dialect: Dialect::Json };
         let mode = CallMode::Any { call_id, fingerprint, after, epoch: Epoch::default(), sent_ms: 0 };

@@ -324,6 +324,9 @@ impl Shard {
         for id in writer.finish(&mut self.sockets) {
             self.remove_socket(id);
         }
+        for (id, size_bytes) in writer.take_unsent_sizes() {
+            self.core.set_unsent_bytes(id, size_bytes);
+        }
     }
 
     /// Takes back the sockets of a `batch` that another thread has written.
@@ -338,6 +341,8 @@ impl Shard {
             // The flush stands in for any writable event that arrived during the loan.
             if socket.stream.as_mut().is_some_and(|stream| stream.flush().is_ok()) {
                 self.readable.extend(std::mem::take(&mut socket.has_missed_read).then_some(id));
+                self.core
+                    .set_unsent_bytes(id, socket.stream.as_ref().map_or(0, ClientSocket::measure_unsent));
                 self.core.handle_returned(now, id);
             } else {
                 self.remove_socket(id);

@@ -106,6 +106,12 @@ impl ClientSocket {
         !self.unsent.is_empty() || self.session.as_ref().is_some_and(|session| session.wants_write())
     }
 
+    /// Returns an upper bound of those bytes.
+    pub fn measure_unsent(&self) -> usize {
+        let has_records = self.session.as_ref().is_some_and(|session| session.wants_write());
+        self.unsent.len() + if has_records { ENCRYPT_CHUNK_BYTES } else { 0 }
+    }
+
     /// Returns the part of `buffer` that must be sent for its part `plaintext`, after appending that if the
     /// socket is encrypted. The caller sends it before any other use.
     pub fn encode(&mut self, buffer: &mut Vec<u8>, plaintext: Range<usize>) -> io::Result<Range<usize>> {

@@ -30,6 +30,8 @@ pub(super) struct Writer {
     batch_thread: WriteThread,
     spare_batches: Vec<WriteBatch>,
     failed_ids: Vec<ConnectionId>,
+    /// The sockets that a write has left with unsent bytes, and how many.
+    unsent_sizes: Vec<(ConnectionId, usize)>,
 }
 
 impl Writer {
@@ -43,6 +45,7 @@ impl Writer {
             batch_thread: WriteThread::Shard,
             spare_batches: Vec::new(),
             failed_ids: Vec::new(),
+            unsent_sizes: Vec::new(),
         }
     }
 
@@ -70,6 +73,7 @@ impl Writer {
         }
         let byte_count = stream.as_mut().and_then(|socket| socket.write(bytes).ok());
         self.failed_ids.extend(byte_count.is_none().then_some(id));
+        self.unsent_sizes.extend(find_unsent_size(id, stream.as_ref()));
         WriteResult::Accepted(byte_count.unwrap_or(0))
     }
 
@@ -77,6 +81,11 @@ impl Writer {
     pub fn finish(&mut self, sockets: &mut Sockets) -> Vec<ConnectionId> {
         self.submit_batch(sockets);
         std::mem::take(&mut self.failed_ids)
+    }
+
+    /// Returns the sockets that the writes since the last call have left with unsent bytes, and how many.
+    pub fn take_unsent_sizes(&mut self) -> Vec<(ConnectionId, usize)> {
+        std::mem::take(&mut self.unsent_sizes)
     }
 
     /// Keeps the memory of an empty `batch` for a later one.
@@ -95,9 +104,14 @@ impl Writer {
         self.batch.send_all(self.ring.as_mut(), MAX_SEND_COUNT);
         for (id, stream) in self.batch.drain_sockets() {
             self.failed_ids.extend(stream.is_none().then_some(id));
+            self.unsent_sizes.extend(find_unsent_size(id, stream.as_ref()));
             sockets[id].stream = stream;
         }
     }
+}
+
+fn find_unsent_size(id: ConnectionId, socket: Option<&ClientSocket>) -> Option<(ConnectionId, usize)> {
+    socket.filter(|socket| socket.has_unsent()).map(|socket| (id, socket.measure_unsent()))
 }
 
 pub(super) struct Socket {

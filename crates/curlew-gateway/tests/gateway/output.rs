@@ -1,4 +1,4 @@
-//! Connections whose output is more than their sockets take: the order of its kinds, `behind`, and the output pool.
+//! Connections whose output is more than their sockets take: the order of its kinds, `behind`, and the pools.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -333,4 +333,46 @@ fn a_shard_uses_the_part_of_the_pool_that_the_others_leave_and_always_has_its_ow
         harness
     });
     assert_eq!(shards.each_mut().map(count_results), [15, 4, 3]);
+}
+
+#[test]
+fn one_callers_unanswered_calls_leave_a_part_of_the_request_pool_to_the_others() {
+    let mut harness = start_harness(2);
+    for _ in 0..2 {
+        harness.simulation.cluster.nodes.iter_mut().for_each(|node| node.is_busy = true);
+        for id in 0..100 {
+            let args = to_payload(json!({ "text": "x".repeat(50_000) }));
+            harness.simulation.send(0, ClientFrame::Query { id, name: "readSeq".into(), args, after: None });
+        }
+        send_query(&mut harness, 1);
+        let refusals = harness.simulation.read_transcript(0, 5);
+        assert!(refusals.iter().all(|line| line == "error overloaded"));
+        let admitted_count = 100 - refusals.len();
+        assert!(
+            (POOL_BYTES / 2..POOL_BYTES / 8 * 7).contains(&(admitted_count * 50_000)),
+            "{admitted_count} calls"
+        );
+        harness.simulation.cluster.nodes.iter_mut().for_each(|node| node.is_busy = false);
+        assert_eq!(harness.simulation.read_transcript(1, 50), ["result 0"]);
+        assert_eq!(harness.simulation.read_transcript(0, 0), vec!["result 0"; admitted_count]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first 16 KiB of each connection's input count against no pool")]
+fn small_partial_messages_of_many_connections_stay_within_the_input_pool() {
+    const CLIENT_COUNT: usize = 300;
+    const PARTIAL_BYTES: usize = 15_000;
+    let mut harness = start_harness(CLIENT_COUNT);
+    let args = to_payload(json!({ "text": "x".repeat(PARTIAL_BYTES) }));
+    let frame = ClientFrame::Query { id: 1, name: "readSeq".into(), args, after: None };
+    for index in 0..CLIENT_COUNT {
+        let mut bytes = harness.simulation.encode_message(index, &frame);
+        harness.simulation.send_encoded(index, &mut bytes[..PARTIAL_BYTES]);
+    }
+    harness.simulation.run_for_ms(100);
+    assert!(
+        count_connected(&harness, 0..CLIENT_COUNT) * PARTIAL_BYTES <= 2 * POOL_BYTES,
+        "known issue: the first 16 KiB of each connection's input count against no pool"
+    );
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::hot_rooms::{check_lent_writes, lend_every_write};
-use crate::loopback::{HttpResponse, TestGateway, TestSocket};
+use crate::loopback::{HttpResponse, TestGateway, TestSocket, wait_until};
 use crate::server::check_small_writes_to_a_full_socket;
 
 type Pair = rcgen::CertifiedKey<rcgen::KeyPair>;
@@ -110,6 +110,22 @@ fn stalled_tls_listener_later_gets_every_event() {
     }
     std::thread::sleep(Duration::from_millis(300));
     assert_eq!(stalled.read_event_seqs(2_000), Vec::from_iter(151..=2_150));
+}
+
+#[test]
+fn the_records_that_stalled_sockets_have_not_sent_count_against_the_output_pool() {
+    // The pool holds the rest of one run of events for each listener.
+    let server = TlsGateway::start(|config| {
+        let timeout = Duration::from_secs(3_600);
+        (config.queue_bytes, config.stall_timeout, config.heartbeat_interval) = (400_000, timeout, timeout);
+    });
+    let listeners: Vec<_> = (0..30).map(|_| server.open_listener()).collect();
+    let mut cluster = server.gateway.cluster.lock();
+    for _ in 0..8_000 {
+        cluster.commit(&["a"], &json!("x".repeat(1_000)));
+    }
+    drop(cluster);
+    wait_until(|| listeners.iter().any(|socket| socket.0.get_ref().sock.take_error().unwrap().is_some()));
 }
 
 #[test]

@@ -12,6 +12,9 @@ use crate::core::output::ConnectionId;
 /// A refusal is remembered for between one and two of these. Forgetting one only makes a successor wait at
 /// the leader, so this bounds the memory by the shard's throughput.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
+/// Refusals in the order of their numbers need one step each, and those in the opposite order form a chain. Leaving a
+/// chain early has the effect of forgetting a refusal.
+const MAX_CHAIN_STEP_COUNT: usize = 64;
 
 /// A mutation's connection, session and number.
 pub(super) type MutationKey = (ConnectionId, SessionId, u64);
@@ -82,11 +85,11 @@ impl SessionOrder {
     /// Returns the number of `key`, or that of the last mutation before it that was not refused for good, or 0.
     fn find_awaited_number(&self, key: Option<MutationKey>) -> u64 {
         let Some((connection, session, mut number)) = key else { return 0 };
-        // Each step lowers `number`, because a frame's `previous` is below its id.
-        while let Some(previous) =
-            self.abandoned.iter().find_map(|calls| calls.get(&(connection, session, number)))
-        {
-            number = *previous;
+        for _ in 0..MAX_CHAIN_STEP_COUNT {
+            match self.abandoned.iter().find_map(|calls| calls.get(&(connection, session, number))) {
+                Some(previous) => number = *previous,
+                None => break,
+            }
         }
         number
     }
@@ -122,5 +125,19 @@ impl SessionOrder {
             self.refused[1] = std::mem::take(&mut self.refused[0]);
             self.abandoned[1] = std::mem::take(&mut self.abandoned[0]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_chain_of_refusals_is_followed_for_a_limited_number_of_steps() {
+        let (mut order, create_key) =
+            (SessionOrder::default(), |number| (ConnectionId::default(), SessionId(1), number));
+        order.abandoned[0].extend((2..=1_000).map(|number| (create_key(number), number - 1)));
+        assert_eq!(order.find_awaited_number(Some(create_key(10))), 1);
+        assert_eq!(order.find_awaited_number(Some(create_key(1_000))), 1_000 - MAX_CHAIN_STEP_COUNT as u64);
     }
 }

@@ -4,6 +4,8 @@ mod deleted_values;
 mod endpoints;
 mod gateway_credential;
 #[cfg(target_os = "linux")]
+mod gateway_memory;
+#[cfg(target_os = "linux")]
 mod hostile_input;
 #[cfg(target_os = "linux")]
 mod link_memory;
