@@ -17,6 +17,7 @@ use crate::engine::{Arguments, Kind, Limit, Natives, Scope, Thrown, Value};
 use crate::failure::{Failure, read_message, read_stack, throw_error};
 use crate::invocation::Invocation;
 use crate::natives::Native;
+use crate::redaction::{Redactor, redact_error};
 use crate::{Host, LogLevel, cryptography, web};
 
 /// What one native function counts as against the time limit, so that a loop of them reads the clock often.
@@ -32,7 +33,7 @@ pub(crate) struct Call<'a, 'd, 't> {
     inputs: Option<(Invocation<'a>, &'a Database<'d, 't>)>,
     prelude: OnceCell<Prelude>,
     generator: OnceCell<Box<RefCell<ChaCha20Rng>>>,
-    /// Set once the call reads `ctx.env`. Its log lines and errors are redacted from then on.
+    /// Set once the call reads `ctx.env`.
     environment: OnceCell<Arc<Environment>>,
     log_line_count: Cell<usize>,
     /// The next lines that are already in the log.
@@ -99,10 +100,13 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             Failure::from_engine_limit(limit).or_else(|| self.limit_error.take().map(Failure::Refused))
         });
         let mut failure = limit_failure.unwrap_or(failure);
-        if let (Failure::Refused(error), Some(environment)) = (&mut failure, self.environment.get()) {
-            for text in [Some(&mut error.message), error.admin_message.as_mut()].into_iter().flatten() {
-                *text = environment.redact_text(text).into();
-            }
+        // The texts are truncated next, which could leave a part of a secret.
+        if let Failure::Refused(error) = &mut failure {
+            redact_error(
+                self.host,
+                error,
+                self.inputs.is_some_and(|(_, database)| database.needs_redaction()),
+            );
         }
         Err(failure.into_call_error(|| stack.as_deref().map(translate_stack).unwrap_or_default()))
     }
@@ -184,6 +188,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             Native::GetVariable => {
                 // The variables can change, so a live query that reads one runs again as if it had read the time.
                 get_database()?.get_time_ms();
+                get_database()?.require_redaction();
                 let environment = self.environment.get_or_init(|| self.host.get_environment());
                 read_text(&arguments.get(0), "a variable's name", |name| {
                     Ok(create_optional_string(environment.get_variable(name))?)
@@ -199,7 +204,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
 
     fn get_generator(&self) -> &RefCell<ChaCha20Rng> {
         self.generator.get_or_init(|| {
-            self.inputs.inspect(|(_, database)| database.mark_private());
+            self.inputs.inspect(|(_, database)| database.mark_random());
             let seed = self.inputs.map_or([0; 32], |(invocation, _)| invocation.context.random_seed);
             let may_write = self.inputs.is_some_and(|(_, database)| database.may_write());
             Box::new(RefCell::new(create_generator(seed, may_write)))
@@ -212,9 +217,10 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             count.update(|count| count - 1);
         } else if line_count < MAX_LOG_LINES_PER_CALL {
             let level = LogLevel::from_method_name(&read_message(&arguments.get(0))?);
-            let message = read_message(&arguments.get(1))?;
-            let redacted = self.environment.get().map(|environment| environment.redact_text(&message));
-            self.host.write_log(level, self.name, &redacted.unwrap_or(message));
+            let redactor = Redactor::from_host(self.host);
+            let message =
+                arguments.get(1).read_string(|text| redactor.redact_text(text.unwrap_or_default()))?;
+            self.host.write_log(level, self.name, &message);
         } else if line_count == MAX_LOG_LINES_PER_CALL {
             let message =
                 format!("the call logged more than {MAX_LOG_LINES_PER_CALL} lines; the rest are dropped");

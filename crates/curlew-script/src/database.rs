@@ -124,6 +124,18 @@ impl<'d, 't> Database<'d, 't> {
         self.transaction.borrow().mark_private();
     }
 
+    pub(crate) fn mark_random(&self) {
+        self.transaction.borrow().mark_random();
+    }
+
+    pub(crate) fn require_redaction(&self) {
+        self.transaction.borrow().require_redaction();
+    }
+
+    pub(crate) fn needs_redaction(&self) -> bool {
+        self.transaction.borrow().needs_redaction()
+    }
+
     pub(crate) fn get_time_ms(&self) -> u64 {
         self.transaction.borrow().time_ms()
     }

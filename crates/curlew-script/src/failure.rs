@@ -11,6 +11,8 @@ use crate::engine::{Kind, Limit, Scope, Thrown, Value};
 
 /// The length of an admin message before its stack frames.
 const MAX_DETAIL_BYTES: usize = MAX_ERROR_MESSAGE_BYTES / 2;
+/// How much of a thrown text is kept until it is redacted, so that a secret which crosses its limit is still whole.
+const MAX_UNREDACTED_BYTES: usize = 16 * MAX_ERROR_MESSAGE_BYTES;
 
 /// Why a step of a call did not finish.
 pub(crate) enum Failure {
@@ -66,7 +68,7 @@ impl Failure {
         exception: &Value<'s>,
     ) -> Result<Self, Failure> {
         let parts = classify_error.call([exception])?;
-        let read_part = |index| read_message(&parts.get_item(index)?);
+        let read_part = |index| read_text_start(&parts.get_item(index)?, MAX_UNREDACTED_BYTES);
         let (source, code, message) = (read_part(0)?, read_part(1)?, read_part(2)?);
         if source == "app" {
             if !(1..=MAX_NAME_BYTES).contains(&code.len()) {
@@ -87,10 +89,13 @@ impl Failure {
 
     /// Returns the caller's error. `get_frames` returns the lines of the stack, for a system error's admin message.
     pub(crate) fn into_call_error(self, get_frames: impl FnOnce() -> String) -> CallError {
-        let Self::Refused(error) = self else {
+        let Self::Refused(mut error) = self else {
             return Self::from_bug("a value was thrown that cannot be converted to text")
                 .into_call_error(get_frames);
         };
+        if error.message.len() > MAX_ERROR_MESSAGE_BYTES {
+            error.message = truncate_text(&error.message, MAX_ERROR_MESSAGE_BYTES).into();
+        }
         if error.source_kind == ErrorSource::App {
             return *error;
         }
@@ -137,7 +142,11 @@ pub(crate) fn truncate_text(text: &str, max_bytes: usize) -> &str {
 
 /// Returns the start of the string form of `value`, which is empty if that has a lone surrogate.
 pub(crate) fn read_message(value: &Value<'_>) -> Result<String, Thrown> {
-    value.read_string(|text| truncate_text(text.unwrap_or_default(), MAX_ERROR_MESSAGE_BYTES).to_owned())
+    read_text_start(value, MAX_ERROR_MESSAGE_BYTES)
+}
+
+fn read_text_start(value: &Value<'_>, max_bytes: usize) -> Result<String, Thrown> {
+    value.read_string(|text| truncate_text(text.unwrap_or_default(), max_bytes).to_owned())
 }
 
 /// Returns the engine's stack trace of `exception`, if it has one.

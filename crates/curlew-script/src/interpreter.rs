@@ -19,6 +19,7 @@ use crate::compiled::{Compiler, FunctionReport, MAX_LOADED_BUNDLES, explain_prog
 use crate::engines::{Engines, Services};
 use crate::host::HostWithoutWaits;
 use crate::invocation::{CallContext, EngineChoice, Entry, Invocation, Run};
+use crate::redaction::redact_error;
 
 const CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
 /// The time for all calls of [`Interpreter::run_with_shared_limit`]. It leaves some after one that reaches its own limit.
@@ -197,8 +198,12 @@ impl Interpreter {
             return transaction.get_last_mutation_id(context.auth, arguments);
         }
         if is_internal_call(transaction, &procedure.name, context.auth) {
+            if context.auth.is_leader() {
+                transaction.require_redaction();
+            }
             let mut call = InternalCall { interpreter: self, transaction, random_seed: context.random_seed };
-            return call.run_procedure(&procedure.name, context.auth, arguments);
+            let result = call.run_procedure(&procedure.name, context.auth, arguments);
+            return self.redact_result(transaction, result);
         }
         if procedure.name.starts_with(RESERVED_PREFIX) {
             return transaction.run_builtin(&procedure.name, arguments);
@@ -238,6 +243,7 @@ impl Interpreter {
         task: &DueTask,
         random_seed: [u8; 32],
     ) -> CallResult {
+        transaction.require_redaction();
         if transaction.catalog().get_action(task.handler).is_some() {
             return InternalCall { interpreter: self, transaction, random_seed }.run_action_task(task);
         }
@@ -319,6 +325,15 @@ impl Interpreter {
         if self.applications[index].quickjs.is_abandoned() {
             // A fault may have damaged more than a restore repairs, so the next call loads the bundle again.
             self.applications.remove(index);
+        }
+        result.map(|result| self.redact_result(transaction, result))
+    }
+
+    /// Covers the errors of compiled code, and those of the checks of a function's result.
+    #[inline]
+    fn redact_result(&self, transaction: &Transaction<'_>, mut result: CallResult) -> CallResult {
+        if let Err(error) = &mut result {
+            redact_error(&*self.services.host, error, transaction.needs_redaction());
         }
         result
     }

@@ -26,6 +26,7 @@ mod host;
 mod interpreter;
 mod invocation;
 mod natives;
+mod redaction;
 mod rows;
 mod source_map;
 mod test_file;

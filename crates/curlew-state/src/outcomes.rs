@@ -13,6 +13,7 @@
 //! executor's overlay never has to remove any.
 
 mod accounting;
+mod key_subjects;
 mod pending;
 mod root_write;
 mod used_keys;

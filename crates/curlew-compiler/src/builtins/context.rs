@@ -186,7 +186,8 @@ fn get_auth<'a>(vm: &Vm<'a, '_>) -> Result<&'a Auth> {
 }
 
 fn get_generator<'v>(vm: &'v mut Vm) -> Result<&'v mut ChaCha20Rng> {
-    get_auth(vm)?;
+    require_context(vm)?;
+    vm.host.transaction.mark_random();
     let invocation = vm.host.invocation;
     Ok(vm
         .host

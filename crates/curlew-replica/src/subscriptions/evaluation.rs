@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::watch_link::{EvaluationId, MAX_WATCH_LAG_MS, ResultChange, Watch};
+use curlew_state::{ReadInputs, ReadSet};
 use curlew_types::{Auth, CallResult, Cursor, Payload};
 
 use super::queue::{Job, choose_lane};
@@ -12,14 +13,28 @@ use super::rounds::{RoundStart, choose_level};
 
 const MAX_LAG: Duration = Duration::from_millis(MAX_WATCH_LAG_MS);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// Each scope of a handler serves fewer watches than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Scope {
     /// A handler that has read neither its caller nor a random number.
     Shared,
     /// A handler, for one identity.
     Private,
+    /// A handler that has read a random number, for one watch. Visitors without a token share an identity.
+    Unique,
     /// An access function, for one identity.
     Access,
+}
+
+impl Scope {
+    /// Returns the widest scope of a handler whose run has made `reads`.
+    pub fn from_reads(reads: &ReadSet) -> Self {
+        match reads.get_inputs() {
+            ReadInputs { has_read_random: true, .. } => Self::Unique,
+            ReadInputs { is_private: true, .. } => Self::Private,
+            _ => Self::Shared,
+        }
+    }
 }
 
 /// Equal for the watches that one evaluation can serve.
@@ -34,13 +49,18 @@ impl EvaluationKey {
     fn get_identity(&self) -> Option<&Auth> {
         (self.scope != Scope::Shared).then_some(&self.request.auth)
     }
+
+    /// Identifies the watch of a [`Scope::Unique`]. A watch's id is unique only within its link.
+    fn get_watch_address(&self) -> Option<*const Watch> {
+        (self.scope == Scope::Unique).then_some(Arc::as_ptr(&self.request))
+    }
 }
 
 impl PartialEq for EvaluationKey {
     fn eq(&self, other: &Self) -> bool {
         let [left, right] = [self, other]
             .map(|key| (key.scope, &key.request.name, &key.request.arguments, key.get_identity()));
-        left == right
+        left == right && self.get_watch_address() == other.get_watch_address()
     }
 }
 
@@ -50,6 +70,7 @@ impl Hash for EvaluationKey {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let identity = self.get_identity().map(|auth| (auth.get_caller(), &auth.claims));
         (self.scope, &self.request.name, &self.request.arguments.payload, identity).hash(hasher);
+        self.get_watch_address().hash(hasher);
     }
 }
 

@@ -183,7 +183,9 @@ impl LiveQueries {
         let Some((_, evaluation)) = self.table.get_evaluation(id) else { return };
         evaluation.finish_job(now, run_time);
         self.has_unsent_changes = true;
-        if job.must_split(&reads) && !self.table.split_evaluation(id, &mut self.rounds) {
+        if job.must_split(&reads)
+            && !self.table.split_evaluation(id, Scope::from_reads(&reads), &mut self.rounds)
+        {
             return;
         }
         let (_, evaluation) = self.table.get_evaluation(id).expect("the evaluation was kept");

@@ -49,9 +49,11 @@ pub(super) struct Job {
 }
 
 impl Job {
-    /// Returns whether a run with `reads` shows that the evaluation cannot be shared any more.
+    /// Returns whether a run with `reads` shows that the evaluation serves too many watches.
     pub fn must_split(&self, reads: &ReadSet) -> bool {
-        self.key.scope == Scope::Shared && reads.get_inputs().is_private
+        let inputs = reads.get_inputs();
+        (self.key.scope == Scope::Shared && inputs.is_private)
+            || (self.key.scope < Scope::Unique && inputs.has_read_random)
     }
 }
 

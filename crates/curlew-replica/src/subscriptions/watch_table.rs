@@ -73,8 +73,8 @@ struct EvaluationEntry {
 pub(super) struct WatchTable {
     watchers: BTreeMap<WatchKey, Watcher>,
     entries: HashMap<EvaluationId, Box<EvaluationEntry>>,
-    /// The evaluations that a new watch may join. One that began as shared keeps that key too while it reads its caller,
-    /// so that further identities need not wait for a shared run to find that out.
+    /// The evaluations that a new watch may join. One that began in a wider scope keeps that key too while it needs its
+    /// own, so that further watches need not wait for a shared run to find that out.
     ids: HashMap<EvaluationKey, EvaluationId>,
     last_id: EvaluationId,
     index: ReadIndex<EvaluationId>,
@@ -218,15 +218,13 @@ impl WatchTable {
         id
     }
 
-    /// Binds the watch to its identity's own evaluation if the handler is known to read its caller, and otherwise to one of `scope`.
+    /// Binds the watch to an evaluation of `scope`, or of a narrower one if the handler is known to need that.
     fn bind_handler(&mut self, key: WatchKey, scope: Scope, rounds: &mut Rounds) {
-        let is_private = |scope| {
-            self.ids
-                .get(&self.create_key(key, scope))
-                .is_some_and(|id| self.entries[id].key.scope == Scope::Private)
-        };
-        let has_private = is_private(Scope::Shared) || is_private(Scope::Private);
-        let handler = self.join_evaluation(key, if has_private { Scope::Private } else { scope }, rounds);
+        let known_ids =
+            [Scope::Shared, Scope::Private].map(|scope| self.ids.get(&self.create_key(key, scope)));
+        let scope =
+            known_ids.into_iter().flatten().map(|id| self.entries[id].key.scope).fold(scope, Scope::max);
+        let handler = self.join_evaluation(key, scope, rounds);
         let watcher = self.get_watcher(key);
         watcher.handler = Some(handler);
         let since = watcher.first_round.expect("only a started watch is bound").cursor;
@@ -248,31 +246,33 @@ impl WatchTable {
         }
     }
 
-    /// Gives each identity among the watches of the shared evaluation `id` its own, because a run has read its caller.
-    /// Returns whether `id` continues as that of the run's identity. It cannot once other identities are bound to it.
-    pub fn split_evaluation(&mut self, id: EvaluationId, rounds: &mut Rounds) -> bool {
+    /// Divides the watches of the evaluation `id` among evaluations of `scope`, because a run has read its caller or a
+    /// random number. Returns whether `id` continues as that of the run's watch. It cannot once others have its result.
+    pub fn split_evaluation(&mut self, id: EvaluationId, scope: Scope, rounds: &mut Rounds) -> bool {
         let entry = &self.entries[&id];
-        let (private_key, has_result) =
-            (EvaluationKey { scope: Scope::Private, ..entry.key.clone() }, entry.evaluation.has_result());
-        let mut moved_keys =
-            self.list_members(id, |watcher| watcher.request.auth != private_key.request.auth);
-        let is_kept = !self.ids.contains_key(&private_key) && (moved_keys.is_empty() || !has_result);
+        let (new_key, has_result) =
+            (EvaluationKey { scope, ..entry.key.clone() }, entry.evaluation.has_result());
+        let mut moved_keys = self.list_members(id, |watcher| {
+            EvaluationKey { scope, request: Arc::clone(&watcher.request) } != new_key
+        });
+        let is_kept = !self.ids.contains_key(&new_key) && (moved_keys.is_empty() || !has_result);
         if is_kept {
-            self.entries.get_mut(&id).expect("the evaluation exists").key.scope = Scope::Private;
-            self.ids.insert(private_key, id);
+            self.entries.get_mut(&id).expect("the evaluation exists").key.scope = scope;
+            self.ids.insert(new_key, id);
         } else {
-            self.remove_id(id, Scope::Shared);
+            self.remove_wider_ids(id, scope);
             moved_keys = self.list_members(id, |_| true);
         }
         for key in moved_keys {
-            if has_result {
+            // With a retired handler, the link has not heard of its binding to `id`.
+            if has_result && self.get_watcher(key).retired_handler.is_none() {
                 // The link must still hear that the shared result has ended.
                 self.get_watcher(key).retired_handler = Some(id);
                 self.links.entry(key.0).and_modify(|output| output.remove_binding(id, key.1));
             } else {
                 self.leave_evaluation(key, id);
             }
-            self.bind_handler(key, Scope::Private, rounds);
+            self.bind_handler(key, scope, rounds);
         }
         is_kept && self.entries.contains_key(&id)
     }
@@ -282,8 +282,9 @@ impl WatchTable {
         let size_bytes = EVALUATION_OVERHEAD_BYTES
             + self.entries[&id].evaluation.get_size_bytes()
             + reads.get_size_bytes();
-        if self.entries[&id].key.scope == Scope::Private && !reads.get_inputs().is_private {
-            self.remove_id(id, Scope::Shared);
+        let scope = self.entries[&id].key.scope;
+        if scope != Scope::Access && Scope::from_reads(&reads) < scope {
+            self.remove_wider_ids(id, scope);
         }
         self.index.insert(id, reads);
         self.charge_evaluation(id, size_bytes.next_multiple_of(CHARGE_UNIT_BYTES));
@@ -393,6 +394,13 @@ impl WatchTable {
         }
     }
 
+    /// Does that for each scope that is wider than `scope`.
+    fn remove_wider_ids(&mut self, id: EvaluationId, scope: Scope) {
+        for wider in [Scope::Shared, Scope::Private].into_iter().filter(|wider| *wider < scope) {
+            self.remove_id(id, wider);
+        }
+    }
+
     fn leave_evaluation(&mut self, key: WatchKey, id: EvaluationId) {
         let entry = self.entries.get_mut(&id).expect("a watch's evaluation exists");
         entry.watches.remove(&key);
@@ -407,7 +415,9 @@ impl WatchTable {
             }
         }
         if entry.watches.is_empty() {
-            [entry.key.scope, Scope::Shared].into_iter().for_each(|scope| self.remove_id(id, scope));
+            let scope = entry.key.scope;
+            self.remove_id(id, scope);
+            self.remove_wider_ids(id, scope);
             self.entries.remove(&id);
             self.index.remove(id);
             self.lagging.remove(&id);

@@ -101,7 +101,7 @@ impl WatchWorker {
         let transaction = &mut version.begin_tracked(time_ms, tracker);
         let run = |interpreter: &mut Interpreter| match job.key.scope {
             Scope::Access => interpreter.run_access_function(transaction, procedure, &arguments, &context),
-            Scope::Shared | Scope::Private => {
+            Scope::Shared | Scope::Private | Scope::Unique => {
                 interpreter.run_handler(transaction, procedure, &arguments, &context)
             }
         };

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::contain_panic;
 use crate::application::check_returned_value;
 use crate::invocation::{Entry, Run};
+use crate::redaction::Redactor;
 use crate::{Host, LogLevel};
 
 /// A bail-out adds 1 to its export's score, and a finished call subtracts 1. At this score the export's next
@@ -105,7 +106,8 @@ impl CompiledEngine {
                     is_overdue: &|| host.read_clock() > deadline,
                     write_log: &|method, message| {
                         logged_line_count.update(|count| count + 1);
-                        host.write_log(LogLevel::from_method_name(method), invocation.name, message);
+                        let message = Redactor::from_host(host).redact_text(message);
+                        host.write_log(LogLevel::from_method_name(method), invocation.name, &message);
                     },
                 };
                 match machine

@@ -3,12 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_script::{CallContext, Host, Interpreter, LogLevel};
 use curlew_state::{BatchId, CallOrigin, Overlay, State};
 use curlew_types::{
-    Auth, CallError, CallId, CallResult, Dialect, Event, Manifest, Payload, ProcedureKind, check_payload,
+    Auth, CallError, CallId, CallResult, Dialect, Environment, Event, Manifest, Payload, ProcedureKind,
+    check_payload,
 };
 
 /// 2023-11-14T22:13:20Z.
@@ -21,11 +23,16 @@ pub struct FakeHost {
     pub clock: Rc<Cell<Duration>>,
     pub clock_step: Rc<Cell<Duration>>,
     pub log: Rc<RefCell<Vec<String>>>,
+    pub environment: Rc<RefCell<Arc<Environment>>>,
 }
 
 impl Host for FakeHost {
     fn read_clock(&self) -> Duration {
         self.clock.replace(self.clock.get() + self.clock_step.get())
+    }
+
+    fn get_environment(&self) -> Arc<Environment> {
+        self.environment.borrow().clone()
     }
 
     fn write_log(&self, level: LogLevel, source: &str, message: &str) {

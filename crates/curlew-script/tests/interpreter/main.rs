@@ -10,6 +10,7 @@ mod errors;
 mod fixture;
 mod isolation;
 mod limits;
+mod redaction;
 mod result_use;
 mod schema;
 mod stored_bundles;

@@ -198,7 +198,8 @@ impl OutcomeAccounting<'_> {
             } else if !self.remove_root(root_key, &mut budget) {
                 return;
             } else if root_key[0] == KEY_KIND && rules >= ApplyRules::Version6 {
-                used_keys::insert_fingerprint(self.trees, config, root_key, expires_ms);
+                let subject_key = (rules > ApplyRules::Version6).then(|| get_subject_key(root_key));
+                used_keys::insert_fingerprint(self.trees, config, (root_key, subject_key), expires_ms);
             }
             self.trees.delete(OUTCOME_EXPIRY_TREE, &index_key);
             budget = budget.saturating_sub(1);

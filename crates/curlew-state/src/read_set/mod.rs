@@ -30,8 +30,10 @@ const INTERVAL_OVERHEAD_BYTES: usize = 160;
 pub struct ReadInputs {
     /// Whether it read the cluster time.
     pub has_read_time: bool,
-    /// Whether it read its caller or a random number, so that no other caller may get its result.
+    /// Whether it read its caller, so that no other caller may get its result.
     pub is_private: bool,
+    /// Whether it read a random number, so that no other request may get its result, even of the same caller.
+    pub has_read_random: bool,
     /// Whether it read the number of its own record.
     pub(crate) has_read_seq: bool,
 }

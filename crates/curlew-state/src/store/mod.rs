@@ -51,8 +51,12 @@ pub(crate) const LEGACY_MARKERS_TREE: TreeId = 11;
 pub(crate) const LEGACY_HISTORY_TREES: [TreeId; 5] = [10, LEGACY_MARKERS_TREE, 12, 13, 32];
 /// The fingerprint of each idempotency key whose outcome has expired.
 pub(crate) const USED_KEYS_TREE: TreeId = 14;
-/// The commit time of such a key, followed by its fingerprint.
+/// The commit time of such a key, followed by its fingerprint, if that was added at cluster version 1.
 pub(crate) const USED_KEYS_BY_TIME_TREE: TreeId = 15;
+/// For any other such key, a hash of its subject, its commit time and its fingerprint.
+pub(crate) const USED_KEYS_BY_SUBJECT_TREE: TreeId = 17;
+/// Each subject of that tree to its number of keys, and those subjects by that number and by their oldest keys.
+pub(crate) const KEY_SUBJECTS_TREE: TreeId = 18;
 /// A ring of the unkeyed tasks that failed last: a slot to a task's key, and the empty key to the next slot.
 /// Only batches of format versions 2 and 3 use it.
 pub(crate) const FAILED_TASKS_TREE: TreeId = 20;

@@ -3,8 +3,8 @@
 use curlew_btree::{Forest, ForestLoader, LoadError, MemoryConfig, MemoryUsage, Snapshot, TreeView};
 
 use super::{
-    FIRST_APPLICATION_TREE, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, SUBJECT_BYTES_TREE, TreeId,
-    USED_KEYS_BY_TIME_TREE, USED_KEYS_TREE,
+    FIRST_APPLICATION_TREE, KEY_SUBJECTS_TREE, OUTCOME_EXPIRY_TREE, OUTCOMES_TREE, SUBJECT_BYTES_TREE,
+    TreeId, USED_KEYS_BY_SUBJECT_TREE, USED_KEYS_BY_TIME_TREE, USED_KEYS_TREE,
 };
 
 /// The partitions of the tables and indexes. They come first.
@@ -29,6 +29,8 @@ pub(crate) fn find_partition(tree: TreeId) -> usize {
         | OUTCOME_EXPIRY_TREE
         | SUBJECT_BYTES_TREE
         | USED_KEYS_TREE
+        | USED_KEYS_BY_SUBJECT_TREE
+        | KEY_SUBJECTS_TREE
         | USED_KEYS_BY_TIME_TREE => OUTCOMES_PARTITION,
         _ => SYSTEM_PARTITION,
     }

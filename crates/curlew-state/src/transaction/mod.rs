@@ -53,6 +53,8 @@ pub struct Transaction<'a> {
     /// See [`Overlay::begin_delayed_task`].
     may_catch_up: bool,
     is_admin: bool,
+    /// See [`Self::require_redaction`].
+    needs_redaction: std::cell::Cell<bool>,
     /// The part of the overlay's growth that revocations cause.
     revocation_bytes: i64,
 }
@@ -163,6 +165,7 @@ impl<'a> Transaction<'a> {
             occurrence: None,
             may_catch_up: false,
             is_admin: false,
+            needs_redaction: false.into(),
             revocation_bytes: 0,
         }
     }
@@ -189,7 +192,14 @@ impl<'a> Transaction<'a> {
         self.time_ms
     }
 
-    /// Notes that the procedure has read its caller or a random number.
+    /// Notes that the procedure has read a random number.
+    pub fn mark_random(&self) {
+        self.source
+            .get_tracker()
+            .inspect(|tracker| tracker.update_inputs(|inputs| inputs.has_read_random = true));
+    }
+
+    /// Notes that the procedure has read its caller.
     pub fn mark_private(&self) {
         self.source.get_tracker().inspect(|tracker| tracker.update_inputs(|inputs| inputs.is_private = true));
     }
@@ -202,6 +212,17 @@ impl<'a> Transaction<'a> {
     /// Returns whether the transaction may write.
     pub fn is_writable(&self) -> bool {
         matches!(self.source, Source::Overlay(_))
+    }
+
+    /// Notes that a function has read `ctx.env`, or that the work has no caller. Only then is the part of an error that a
+    /// caller sees searched for secrets, since a caller could otherwise test guesses with any error that quotes its input.
+    pub fn require_redaction(&self) {
+        self.needs_redaction.set(true);
+    }
+
+    /// Returns whether [`Self::require_redaction`] was called.
+    pub fn needs_redaction(&self) -> bool {
+        self.needs_redaction.get()
     }
 
     /// Sets whether the caller is an admin, whom other callers' stored results never stop.

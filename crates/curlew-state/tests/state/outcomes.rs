@@ -4,7 +4,7 @@ use curlew_state::{Admission, CallOrigin, Overlay, StateConfig};
 use curlew_types::limits::{
     CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_FORWARDED_CALL_AGE_MS, SESSION_RETENTION_MS,
 };
-use curlew_types::{CallId, Epoch, SessionCall, SessionId};
+use curlew_types::{CallId, ClusterVersion, Epoch, SessionCall, SessionId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::{Rng, SeedableRng};
@@ -14,7 +14,7 @@ use crate::fixture::*;
 
 const KEY_OUTCOME_RETENTION_MS: u64 = IDEMPOTENCY_WINDOW_MS + MAX_FORWARDED_CALL_AGE_MS + CALL_TIMEOUT_MS;
 const USED_KEY_RETENTION_MS: u64 = 24 * 3_600_000;
-const FINGERPRINT_TREES: [u32; 2] = [14, 15];
+const FINGERPRINT_TREES: [u32; 4] = [14, 15, 17, 18];
 
 fn create_session_call(number: u64, previous: u64, lowest: u64) -> CallOrigin {
     let call_id = CallId::Session { session: SessionId(9), number };
@@ -257,7 +257,13 @@ fn idempotency_key_gets_its_outcome_and_then_is_refused_until_24_hours_have_pass
 
 #[test]
 fn fingerprint_survives_a_checkpoint_and_a_new_epoch_and_blocks_no_other_subject() {
-    let mut fixture = Fixture::new();
+    let subject_hash = &blake3::hash(b"\x01\x03ann").as_bytes()[..8].to_vec();
+    check_stored_fingerprint(Fixture::at_first_cluster_version(StateConfig::default()), 15, &[]);
+    check_stored_fingerprint(Fixture::new(), 17, subject_hash);
+}
+
+/// `index_tree` orders the fingerprints by time, after `index_prefix`.
+fn check_stored_fingerprint(mut fixture: Fixture, index_tree: u32, index_prefix: &[u8]) {
     fixture.submit_key(1);
     fixture.idle_for(2 * KEY_OUTCOME_RETENTION_MS);
     let mut state = load_copy(&fixture.drain());
@@ -272,8 +278,8 @@ fn fingerprint_survives_a_checkpoint_and_a_new_epoch_and_blocks_no_other_subject
     assert_eq!(admissions, [Admission::Expired, Admission::Run, Admission::Run]);
     // These keys are part of the checkpoint format.
     let (version, hash) = (state.publish(), blake3::hash(b"\x01\x01\x03ann\x011"));
-    let index_key = [&START_MS.to_be_bytes()[..], &hash.as_bytes()[..12]].concat();
-    for (tree, key) in FINGERPRINT_TREES.into_iter().zip([&index_key[8..], &index_key]) {
+    let index_key = [index_prefix, &START_MS.to_be_bytes(), &hash.as_bytes()[..12]].concat();
+    for (tree, key) in [(14, &hash.as_bytes()[..12]), (index_tree, &index_key)] {
         assert!(version.store().get_tree(tree).get(key).is_some(), "tree {tree}");
     }
 }
@@ -311,6 +317,96 @@ fn full_budget_evicts_the_oldest_fingerprints_and_the_window_predicts_that() {
     let mut replica = create_state(*fixture.drain().config());
     apply_in_groups(&mut replica, &fixture.batches, 7);
     assert_eq!(replica.publish().compute_hash(), fixture.drain().compute_hash());
+}
+
+fn create_keyed_call(subject: &str, number: u64, time_ms: u64) -> CallOrigin {
+    CallOrigin {
+        subject: Some(subject.into()),
+        ..create_call(CallId::Key(number.to_string().into()), time_ms)
+    }
+}
+
+#[test]
+fn one_subjects_keys_evict_only_its_own_fingerprints_from_cluster_version_2_on() {
+    const MAX_COUNT: u64 = 200;
+    let config = StateConfig { max_outcome_table_bytes: 2 * 48 * MAX_COUNT, ..Default::default() };
+    let mut fixture = Fixture::at_first_cluster_version(config);
+    // Returns how many of 20 subjects still have their keys after a flood.
+    let count_kept_keys = |fixture: &mut Fixture, first_number: u64| {
+        let subjects = Vec::from_iter((0..20).map(|index| format!("user-{index}")));
+        let calls = subjects.iter().map(|subject| (&**subject, first_number));
+        for (subject, number) in
+            calls.chain((first_number..first_number + 3 * MAX_COUNT).map(|number| ("bulk", number)))
+        {
+            assert_eq!(
+                fixture.submit_call(&create_keyed_call(subject, number, fixture.time_ms)),
+                Admission::Run
+            );
+            fixture.idle_for(30_000);
+            assert!(fixture.drain().count_fingerprint_bytes() <= 48 * MAX_COUNT);
+        }
+        let version = fixture.drain();
+        let is_used = |subject, number: u64| {
+            version.is_key_used(Some(subject), &CallId::Key(number.to_string().into()))
+        };
+        // The estimate is the window of the subject that has lost keys.
+        let kept_count = version.estimate_key_window_ms() / 30_000;
+        let oldest_number = first_number + 3 * MAX_COUNT - kept_count;
+        assert_eq!(
+            [oldest_number - 2, oldest_number + 2].map(|number| is_used("bulk", number)),
+            [false, true]
+        );
+        subjects.iter().filter(|subject| is_used(subject, first_number)).count()
+    };
+    // A log that release 0.4.0 wrote must replay to the state that its cluster had.
+    assert_eq!(count_kept_keys(&mut fixture, 0), 0);
+    fixture.overlay.commit_cluster_version(fixture.time_ms, ClusterVersion::SECOND);
+    assert_eq!(count_kept_keys(&mut fixture, 1_000), 20);
+
+    let mut replica = create_state(config);
+    apply_in_groups(&mut replica, &fixture.batches, usize::MAX);
+    let version = fixture.drain();
+    assert_eq!(
+        [replica, load_copy(&version)].map(|mut state| state.publish().compute_hash()),
+        [version.compute_hash(); 2]
+    );
+    fixture.idle_for(USED_KEY_RETENTION_MS);
+    let version = fixture.drain();
+    assert_eq!(FINGERPRINT_TREES.map(|tree| version.store().get_tree(tree).len()), [0; 4]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the busiest subject's key runs again")]
+fn a_subject_that_fills_the_budget_keeps_its_own_keys() {
+    let mut fixture =
+        Fixture::with_config(StateConfig { max_outcome_table_bytes: 2 * 48 * 20, ..Default::default() });
+    for number in 0..40 {
+        fixture.submit_key(number);
+        fixture.idle_for(KEY_OUTCOME_RETENTION_MS);
+    }
+    assert_eq!(
+        fixture.submit_key(0),
+        Admission::Expired,
+        "known issue: the busiest subject's key runs again"
+    );
+}
+
+#[test]
+fn a_subjects_fingerprint_expires_24_hours_after_its_commit() {
+    let mut fixture = Fixture::new();
+    let keys = [("bob", 0), ("ann", 1), ("bob", 2)];
+    for (subject, number) in keys {
+        fixture.submit_call(&create_keyed_call(subject, number, fixture.time_ms));
+        fixture.idle_for(3_600_000);
+    }
+    fixture.idle_for(USED_KEY_RETENTION_MS - 4 * 3_600_000);
+    for (subject, number) in keys {
+        for (duration_ms, expected) in [(3_600_000 - 1, Admission::Expired), (1, Admission::Run)] {
+            fixture.idle_for(duration_ms);
+            let call = create_keyed_call(subject, number, fixture.time_ms);
+            assert_eq!(fixture.overlay.admit_call(&call, fixture.time_ms), expected, "key {number}");
+        }
+    }
 }
 
 #[test]

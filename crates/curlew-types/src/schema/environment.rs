@@ -6,9 +6,6 @@ use std::str::FromStr;
 
 use serde::Deserialize;
 
-/// A shorter value, such as `true` or a port, occurs in any text by chance.
-const MIN_REDACTED_BYTES: usize = 8;
-
 const BLANKS: [char; 2] = [' ', '\t'];
 
 /// A set of variables. Its `Debug` form shows only their names.
@@ -25,16 +22,6 @@ impl Environment {
     /// Returns each name with its value, by name.
     pub fn list_variables(&self) -> impl Iterator<Item = (&str, &str)> {
         self.0.iter().map(|(name, value)| (&**name, &**value))
-    }
-
-    /// Returns `text` with `[env.NAME]` in place of each variable's value.
-    pub fn redact_text(&self, text: &str) -> String {
-        let is_quoted = |(_, value): &(&str, &str)| value.len() >= MIN_REDACTED_BYTES && text.contains(value);
-        let mut variables = Vec::from_iter(self.list_variables().filter(is_quoted));
-        // One value may contain another.
-        variables.sort_by_key(|(_, value)| std::cmp::Reverse(value.len()));
-        (variables.into_iter())
-            .fold(text.to_owned(), |text, (name, value)| text.replace(value, &format!("[env.{name}]")))
     }
 }
 
@@ -141,9 +128,8 @@ mod tests {
     }
 
     #[test]
-    fn redaction_replaces_the_longest_value_first() {
+    fn the_debug_form_has_only_the_names() {
         let environment: Environment = "KEY=abcdefgh\nURL=https://abcdefgh.test\nPORT=80".parse().unwrap();
-        assert_eq!(environment.redact_text("https://abcdefgh.test:80 abcdefgh"), "[env.URL]:80 [env.KEY]");
         assert_eq!(format!("{environment:?}"), r#"{"KEY", "PORT", "URL"}"#);
     }
 }

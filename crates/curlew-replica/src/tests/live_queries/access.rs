@@ -38,6 +38,32 @@ fn a_handler_that_reads_its_caller_or_a_random_number_is_not_shared() {
 }
 
 #[test]
+fn watches_of_one_identity_get_their_own_random_numbers() {
+    let mut node = start_node();
+    let [first, second] = [(); 2].map(|()| node.start_watch(LINK, "ann", "draw", json!({})));
+    node.run_for(20);
+    let third = node.watch("ann", "draw", json!({}));
+    node.run_for(200);
+    assert_eq!(
+        BTreeSet::from([first, second, third].map(|watch| node.get_result(watch).to_string())).len(),
+        3
+    );
+    assert_eq!((node.get_run_count(), node.get_counts().evaluation_count), (3, 3));
+}
+
+#[test]
+fn a_handler_that_reads_a_random_number_only_on_a_later_run_is_split_for_each_watch() {
+    for sizes in [&[2][..], &[1, 2]] {
+        let mut node = start_node();
+        let watches = ["ann", "ann", "bob"].map(|subject| node.watch(subject, "drawLater", json!({})));
+        sizes.iter().for_each(|&size| put_job_and_wait(&mut node, 1, "open", size));
+        node.run_for(200);
+        let numbers = watches.map(|watch| node.get_result(watch).as_f64().unwrap().to_bits());
+        assert_eq!((BTreeSet::from(numbers).len(), node.get_counts().evaluation_count), (3, 3));
+    }
+}
+
+#[test]
 fn a_shared_handler_that_reads_its_caller_only_on_a_later_run_is_split() {
     let mut node = start_node();
     let watches = SUBJECTS.map(|subject| node.watch(subject, "greet", json!({})));

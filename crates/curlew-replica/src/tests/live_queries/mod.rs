@@ -44,6 +44,10 @@ const APPLICATION: &str = r#"
     export const greet = query({ access, handler: (ctx) => (getSize(ctx, 1) % 2 ? ctx.auth.subject : "everybody") });
     export const delayAnn = query({ access, handler: (ctx) => (spend(ctx.auth.subject === "ann" ? 400 : 0), 1) });
     export const draw = query({ access, handler: () => crypto.randomUUID() });
+    export const drawLater = query({
+      access,
+      handler: (ctx) => [() => "shared", () => ctx.auth.subject, () => Math.random()][getSize(ctx, 1)](),
+    });
     export const readTime = query({ access, handler: (ctx) => ctx.now });
     export const readText = query({ args: { id: t.int() }, access, handler: (ctx, { id }) => "x".repeat(getSize(ctx, id)) });
     export const requireEven = query({
