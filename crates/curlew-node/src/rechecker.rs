@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_gateway::Metrics;
+use curlew_replica::{Output, RouterInput};
 use curlew_script::{
     Comparison, Host, Interpreter, LogLevel, RunCounts, mark_query_thread, read_running_time,
 };
@@ -44,6 +45,9 @@ pub(crate) fn spawn_rechecker(dispatcher: &Arc<Dispatcher>, Metrics { public, ..
 
     let (sender, samples) = std::sync::mpsc::sync_channel(MAX_WAITING_SAMPLES);
     let (compiler, dispatcher) = (Arc::clone(&dispatcher.compiler), Arc::clone(dispatcher));
+    dispatcher.wake_threads(
+        dispatcher.deliver_input(Output::Router(RouterInput::SetCompiler(Arc::clone(&compiler)))),
+    );
     compiler.set_sampler(move |call| {
         // The call has not committed yet, so on this version it usually takes the same path.
         if let Some(version) = dispatcher.receiver.get_serving_version(dispatcher.read_clocks().monotonic) {

@@ -120,6 +120,9 @@ pub struct MemberReport {
     pub(crate) environment_hash: Option<u32>,
     pub(crate) release: Release,
     pub(crate) zone: Option<std::sync::Arc<str>>,
+    /// Whether it knows that the compiler of `release` is wrong for some call.
+    #[serde(default)]
+    pub(crate) has_compiler_mismatch: bool,
 }
 
 /// A node's hash of its state at a marker.

@@ -130,6 +130,7 @@ mod tests {
             environment_hash: None,
             release: Release::get_current(),
             zone: None,
+            has_compiler_mismatch: false,
         }
     }
 

@@ -26,6 +26,7 @@ use curlew_protocol::link::{
 };
 use curlew_protocol::watch_link::EvaluationId;
 use curlew_protocol::wire::BorrowedEvent;
+use curlew_script::Compiler;
 use curlew_state::{AppliedRecords, EventHashes, ReportedEvent, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Release, Term};
@@ -89,6 +90,8 @@ pub enum RouterInput {
     BeginShutdown,
     /// The node's `--env-file` has this [`MemberStatus::environment_hash`].
     SetEnvironmentHash(Option<u32>),
+    /// The node's interpreters share this compiler.
+    SetCompiler(Arc<Compiler>),
     /// The driver's periodic view of consensus.
     Consensus(Box<ConsensusView>),
     /// The read barrier with this id holds at this index.
@@ -170,6 +173,7 @@ pub struct Router {
     integrations: IntegrationFeed,
     /// See [`MemberStatus::environment_hash`].
     environment_hash: Option<u32>,
+    compiler: Arc<Compiler>,
     /// History reads that wait until the node's state reaches their stream's frontier again.
     deferred_history: Vec<HistoryRequest>,
     verifications: Verifications,
@@ -231,6 +235,7 @@ impl Router {
             subscriptions: SubscriptionFeed::default(),
             integrations: IntegrationFeed::default(),
             environment_hash: None,
+            compiler: Compiler::new(false),
             deferred_history: Vec::new(),
             verifications: Verifications::default(),
             release: config.release.clone(),
@@ -408,6 +413,14 @@ impl Router {
     }
 
     fn record_report(&mut self, now: Now, name: NodeName, report: MemberReport) {
+        // A node with `--no-compile` or another release does not repeat the mismatch, so a rolling restart can clear it.
+        if report.has_compiler_mismatch && report.release == self.release && self.compiler.is_enabled() {
+            tracing::warn!(
+                member = &*name,
+                "a member reports a compiler mismatch, so this node runs everything in QuickJS"
+            );
+            self.compiler.record_mismatch();
+        }
         self.top_level_limits.insert_limit(name.clone(), report.max_top_level_bytes);
         self.members.insert(now.monotonic, name, report);
     }
@@ -426,6 +439,7 @@ impl Router {
             release: self.release.clone(),
             max_top_level_bytes: self.top_level_limits.compute_node_limit_bytes(self.size_limit.memory_bytes),
             zone: self.zone.clone(),
+            has_compiler_mismatch: self.compiler.has_mismatch(),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::MemberReport(report.clone()));
@@ -555,6 +569,7 @@ impl StateMachine for Router {
                 outbox.push(Output::Driver(DriverInput::BeginShutdown));
             }
             RouterInput::SetEnvironmentHash(hash) => self.environment_hash = hash,
+            RouterInput::SetCompiler(compiler) => self.compiler = compiler,
             RouterInput::Consensus(view) => self.handle_consensus(now, view),
             RouterInput::BarrierReached(id, index) => self.barriers.record_barrier(id, index),
             RouterInput::Applied { version, index, mut records } => {

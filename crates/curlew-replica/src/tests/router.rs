@@ -7,13 +7,15 @@ use std::time::Duration;
 use curlew_protocol::access::{AccessCheck, AccessRequest, AccessResponse, AccessVerdict, GrantId};
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse, MemberStatus, Role};
+use curlew_script::Compiler;
 use curlew_state::{StateConfig, Version};
 use curlew_types::limits::MAX_PENDING_BYTES;
-use curlew_types::{Arguments, Auth, Dialect, Epoch, LogIndex, NodeName, Payload, Term};
+use curlew_types::{Arguments, Auth, Dialect, Epoch, LogIndex, NodeName, Payload, Release, Term};
 
 use super::executor::Leader;
 use super::slow_calls::{create_interpreter, create_json_call};
 use super::{create_call, create_now, create_state, receive_call};
+use crate::peer_message::{MemberReport, PeerMessage};
 use crate::router::ConsensusView;
 use crate::{
     DriverInput, ExecutorInput, LinkId, MIN_WATCH_WORKER_COUNT, Now, Outbox, Output, QueryWorker,
@@ -78,6 +80,38 @@ fn start_router() -> Router {
     ];
     run_router(&mut router, NOW, inputs);
     router
+}
+
+#[test]
+fn a_compiler_mismatch_spreads_to_the_members_that_compile_with_the_same_release() {
+    // Returns the report that a node with `compiler` sends after it has received `report`.
+    let exchange_reports = |compiler: &Arc<Compiler>, report: Option<MemberReport>| {
+        let mut view = create_view(NOW);
+        view.members.push(MemberStatus { name: "n2".into(), ..view.members[0].clone() });
+        let mut inputs = vec![RouterInput::SetCompiler(compiler.clone()), RouterInput::Consensus(view)];
+        inputs.extend(report.map(|report| RouterInput::MemberReported("n2".into(), report)));
+        let outputs = run_router(&mut Router::new(&create_config()), NOW, inputs);
+        let find_report = |output| match output {
+            Output::Peer(_, PeerMessage::MemberReport(report)) => Some(report),
+            _ => None,
+        };
+        outputs.into_iter().find_map(find_report).unwrap()
+    };
+    let [first, second, upgraded, disabled] = [true, true, true, false].map(Compiler::new);
+    exchange_reports(&second, Some(exchange_reports(&first, None)));
+    assert!(second.is_enabled());
+
+    first.record_mismatch();
+    let report = exchange_reports(&second, Some(exchange_reports(&first, None)));
+    assert!(!second.is_enabled());
+    let restarted = Compiler::new(true);
+    exchange_reports(&restarted, Some(report.clone()));
+    assert!(!restarted.is_enabled());
+
+    assert!(!exchange_reports(&disabled, Some(report.clone())).has_compiler_mismatch);
+    let release = Release { number: "0.0.1".to_owned(), ..report.release.clone() };
+    exchange_reports(&upgraded, Some(MemberReport { release, ..report }));
+    assert!(upgraded.is_enabled());
 }
 
 #[test]

@@ -84,12 +84,12 @@ impl SampledCall {
     pub fn recheck(&self, interpreter: &mut Interpreter, version: &Version) -> Comparison {
         let comparison = self.compare_engines(interpreter, version);
         if let Comparison::Different { part, .. } = comparison {
-            interpreter.get_compiler().disable();
+            interpreter.get_compiler().record_mismatch();
             tracing::error!(
                 export = &*self.name,
                 seq = version.seq().0,
                 part,
-                "compiled code and QuickJS differ for a call on the state at this seq, so this node now runs everything in \
+                "compiled code and QuickJS differ for a call on the state at this seq, so the cluster now runs everything in \
                  QuickJS; restart the nodes with --no-compile, and check the export's records with `curlew log`"
             );
         }

@@ -43,6 +43,7 @@ impl RunCounters {
 #[derive(Default)]
 pub struct Compiler {
     is_disabled: AtomicBool,
+    has_mismatch: AtomicBool,
     /// By the bundle's hash. The newest is last.
     programs: Mutex<Vec<(u128, Arc<OnceLock<CompileResult>>)>>,
     counters: Mutex<Vec<Arc<RunCounters>>>,
@@ -63,6 +64,17 @@ impl Compiler {
     /// Makes every later call run in QuickJS.
     pub fn disable(&self) {
         self.is_disabled.store(true, Ordering::Relaxed);
+    }
+
+    /// Disables compiled code, because a recheck on this node or on another has found it to differ from QuickJS.
+    pub fn record_mismatch(&self) {
+        self.disable();
+        self.has_mismatch.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether [`Self::record_mismatch`] was called.
+    pub fn has_mismatch(&self) -> bool {
+        self.has_mismatch.load(Ordering::Relaxed)
     }
 
     /// Passes a sample of the calls that compiled code finishes to `sampler`, on the thread of each. Only the first is kept.

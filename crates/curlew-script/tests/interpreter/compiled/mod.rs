@@ -5,7 +5,7 @@ mod bail_outs;
 mod generator;
 
 use curlew_script::Comparison;
-use curlew_state::Bundle;
+use curlew_state::{Bundle, Version};
 
 use crate::fixture::Fixture;
 
@@ -17,9 +17,9 @@ fn list_obstacles(fixture: &mut Fixture) -> Vec<String> {
     reports.into_iter().filter_map(|report| Some(format!("{}: {}", report.name, report.obstacle?))).collect()
 }
 
-/// The compiler is given another handler under the deployed bundle's hash, which stands for a miscompilation.
-#[test]
-fn a_sampled_call_that_differs_turns_compilation_off() {
+/// Deploys the mutation `add`, and returns its version. The compiler is given `wrong_body` under the deployed bundle's hash,
+/// which stands for a miscompilation.
+fn deploy_miscompiled_handler(fixture: &mut Fixture, wrong_body: &str) -> Version {
     let create_source = |body| {
         format!(
             r#"export const items = table({{ id: t.int() }}, {{ primaryKey: "id" }});
@@ -27,21 +27,36 @@ fn a_sampled_call_that_differs_turns_compilation_off() {
         )
     };
     let source = create_source("ctx.db.get(items, 7); ctx.db.upsert(items, { id: 1 }); return 1;");
+    let [version, wrong_version] = [&source, &create_source(wrong_body)]
+        .map(|source| Fixture::from_source(source).overlay.base().clone());
+    let wrong_bundle = Bundle {
+        hash: version.bundle().unwrap().hash,
+        ..Bundle::new(&wrong_version.bundle().unwrap().code, "")
+    };
+    fixture.interpreter.explain_bundle(&wrong_bundle, version.catalog()).unwrap();
+    fixture.deploy_source(&source).unwrap();
+    version
+}
+
+#[test]
+#[should_panic(expected = "known issue: a miscompiled call commits before its recheck")]
+fn a_miscompiled_call_gives_the_result_of_quickjs() {
+    let mut fixture = Fixture::create_empty();
+    deploy_miscompiled_handler(&mut fixture, "return 2;");
+    let result = crate::format_result(fixture.call("add", "{}"));
+    assert_eq!(result, "1", "known issue: a miscompiled call commits before its recheck");
+}
+
+#[test]
+fn a_sampled_call_that_differs_turns_compilation_off() {
     for (wrong_body, expected_part) in [
         ("ctx.db.get(items, 7); ctx.db.upsert(items, { id: 1 }); return 2;", "result"),
         ("ctx.db.get(items, 7); ctx.db.upsert(items, { id: 2 }); return 1;", "record"),
         ("ctx.db.get(items, 8); ctx.db.upsert(items, { id: 1 }); return 1;", "read set"),
     ] {
-        let [version, wrong_version] = [&source, &create_source(wrong_body)]
-            .map(|source| Fixture::from_source(source).overlay.base().clone());
-        let wrong_bundle = Bundle {
-            hash: version.bundle().unwrap().hash,
-            ..Bundle::new(&wrong_version.bundle().unwrap().code, "")
-        };
         let (mut fixture, (sender, samples)) = (Fixture::create_empty(), std::sync::mpsc::channel());
-        fixture.interpreter.explain_bundle(&wrong_bundle, version.catalog()).unwrap();
         fixture.interpreter.get_compiler().set_sampler(move |call| sender.send(call).unwrap());
-        fixture.deploy_source(&source).unwrap();
+        let version = deploy_miscompiled_handler(&mut fixture, wrong_body);
         fixture.call("add", "{}").unwrap();
 
         let comparison = samples.try_recv().unwrap().recheck(&mut fixture.interpreter, &version);
@@ -50,6 +65,7 @@ fn a_sampled_call_that_differs_turns_compilation_off() {
             "{comparison:?}"
         );
         assert!(!fixture.interpreter.get_compiler().is_enabled());
+        assert!(fixture.interpreter.get_compiler().has_mismatch());
         crate::check_result(fixture.call("add", "{}"), "1", wrong_body);
     }
 }
