@@ -69,6 +69,13 @@ pub enum Output {
     KeepFiles {
         /// Identifies the data: its epoch and its last index.
         label: String,
+        /// The kept files must be readable through this entry. If they are not, write a checkpoint first.
+        applied_index: LogIndex,
+    },
+    /// Remove the kept files whose label starts with `label_prefix`. This node's committed log covers them.
+    RemoveKeptFiles {
+        /// Identifies the repairs within one epoch.
+        label_prefix: String,
     },
     /// Abort any checkpoint write or transfer, delete all checkpoints durably, reset the applied state
     /// to empty, and then call `handle_applied_state_discarded`.

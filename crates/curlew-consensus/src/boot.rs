@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_storage::{LoadLimit, Wal, WalContents, WalRecovery};
-use curlew_types::LogIndex;
+use curlew_storage::{LoadLimit, LogEntry, SalvagedLog, Wal, WalContents, WalRecovery};
+use curlew_types::{Epoch, LogIndex};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,7 +21,7 @@ use crate::membership::{AppliedState, CommittedEntry, History, LogPosition};
 use crate::message::{Condition, Sender};
 use crate::node::Node;
 use crate::sealing::set_successor;
-use crate::trust::{Damage, Trust};
+use crate::trust::{AbandonedFiles, Damage, Trust};
 use crate::writes::{StoredState, Writes};
 
 /// The latest checkpoint in the data directory at start.
@@ -52,8 +52,8 @@ pub enum StoredLog {
         reason: String,
         /// The device failed to read the log, so it may be intact.
         is_unreadable: bool,
-        /// The last readable state bytes.
-        state: Option<bytes::Bytes>,
+        /// What is intact, with the entries that continue the checkpoint.
+        salvaged: SalvagedLog,
     },
 }
 
@@ -69,9 +69,13 @@ impl StoredLog {
 
     /// Returns all entries after the checkpoint of `applied`, and the stored commit index. That is a lower bound: later
     /// entries may have been acknowledged. The log must have been opened without a load limit. It returns `None` if the
-    /// log is damaged, or does not connect to the checkpoint.
+    /// log does not connect to the checkpoint. Of a damaged log it returns the entries before the first gap.
     pub fn list_entries_after(&self, applied: &AppliedState) -> Option<(Vec<CommittedEntry>, LogIndex)> {
-        let (Self::Intact(contents) | Self::Copied(contents)) = self else { return None };
+        let contents = match self {
+            Self::Empty => return None,
+            Self::Intact(contents) | Self::Copied(contents) => contents,
+            Self::Damaged { salvaged, .. } => salvaged.find_run(applied.index)?,
+        };
         let state = StoredState::decode(contents.state.as_deref()?).ok()??;
         let log = build_log(contents.clone()).filter(|log| {
             log.contains(applied.get_position()) && is_same_history(log, state.identity.history, applied)
@@ -79,6 +83,11 @@ impl StoredLog {
         let entries = (applied.index.0 + 1..=log.get_last_index())
             .map(|index| log.build_committed_entry(index, log.get_entry(index).clone()));
         Some((entries.collect(), LogIndex(state.commit_index).max(applied.index)))
+    }
+
+    /// Returns the epoch of the id that wrote `state`, which are a log's state bytes.
+    pub fn decode_epoch(state: &[u8]) -> Option<Epoch> {
+        Some(Epoch(StoredState::decode(state).ok()??.identity.history.epoch))
     }
 
     /// Returns the data of every proposal in the log, which must have been opened without a load limit.
@@ -96,9 +105,9 @@ impl StoredLog {
             WalRecovery::Empty => (None, Self::Empty),
             WalRecovery::Intact(wal, contents) => (Some(wal), Self::Intact(contents)),
             WalRecovery::Copied(wal, contents) => (Some(wal), Self::Copied(contents)),
-            WalRecovery::Damaged { reason, state } => (
+            WalRecovery::Damaged { reason, salvaged } => (
                 None,
-                Self::Damaged { reason: reason.to_string(), is_unreadable: reason.is_unreadable, state },
+                Self::Damaged { reason: reason.to_string(), is_unreadable: reason.is_unreadable, salvaged },
             ),
         }
     }
@@ -148,7 +157,7 @@ pub(crate) fn boot_node(
     }
     let state = match &log {
         StoredLog::Empty => None,
-        StoredLog::Damaged { state, .. } => state.as_deref(),
+        StoredLog::Damaged { salvaged, .. } => salvaged.state.as_deref(),
         StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
             if let Some(entry) = contents.entries.iter().find(|entry| entry.kind > MEMBERSHIP_KIND) {
                 return Err(StartError::UnknownEntryKind(entry.kind));
@@ -157,7 +166,8 @@ pub(crate) fn boot_node(
         }
     };
     let state = StoredState::decode(state.unwrap_or_default())?;
-    let mut identity = state.as_ref().map(|state| state.identity.clone());
+    let identity = state.as_ref().map(|state| state.identity.clone());
+    let is_forked = state.as_ref().is_some_and(|state| state.is_forked);
     let mut node = create_node(config, now);
     node.seal.replace_seal(now, state.as_ref().and_then(|state| state.seal.clone()));
 
@@ -168,13 +178,19 @@ pub(crate) fn boot_node(
     let applied =
         if let LocalCheckpoint::Intact(applied) = checkpoint { applied } else { Default::default() };
     let is_copied = matches!(log, StoredLog::Copied(_));
+    let abandoned_files = describe_abandoned_files(&log, state.as_ref(), &applied);
+    let mut intact_prefix = None;
     let damage = match (log, state) {
         (StoredLog::Empty, _) if applied.index.0 == 0 && !has_damaged_checkpoint => {
             node.writes.abandon_wal();
             None
         }
         (StoredLog::Empty, _) => Some("its log is missing".to_owned()),
-        (StoredLog::Damaged { reason, .. }, _) => Some(format!("its log is damaged: {reason}")),
+        (StoredLog::Damaged { reason, salvaged, .. }, _) => {
+            // After a read error, a restart may load all of the log.
+            intact_prefix = salvaged.find_run(applied.index).filter(|_| !has_read_error).cloned();
+            Some(format!("its log is damaged: {reason}"))
+        }
         (_, None) => Some("its log has no readable state".to_owned()),
         // The checkpoint may be ahead of this log, which must not continue beside it.
         (_, Some(state)) if is_checkpoint_unreadable && state.expects_checkpoint => {
@@ -189,22 +205,25 @@ pub(crate) fn boot_node(
         if is_restore_interrupted {
             reason += " (if a crash interrupted `curlew restore`, repeat it)";
         }
-        // Only the checkpoint is left. The stored id no longer vouches for it.
-        let dropped_identity = identity.take_if(|_| applied.index.0 > 0);
-        node.trust = Trust::new(Condition::Damaged, identity, 0);
-        node.restart_log_after(&applied);
+        if intact_prefix.and_then(|prefix| resume_prefix(&mut node, prefix, &applied)).is_none() {
+            // Only the checkpoint is left. The stored id no longer vouches for it.
+            node.trust = Trust::new(Condition::Damaged, identity.clone().filter(|_| applied.index.0 == 0), 0);
+            node.restart_log_after(&applied);
+        }
         // The damage may have hit every node. The files stay until a leader admits this one.
         node.writes.abandon_wal();
-        let is_forked = false;
+        node.writes.mark_unwritten(node.group.get_log().get_base().index + 1);
         node.distrust_id(Damage {
             reason,
             has_read_error,
             is_restore_interrupted,
             is_forked,
             has_damaged_checkpoint,
+            abandoned_files,
         });
-        // The checkpoint may be from before the recovery that this node took part in.
-        if let Some(own) = dropped_identity.filter(|own| own.retired_epochs.contains(&applied.get_epoch().0))
+        // What is left may be from before the recovery that this node took part in.
+        if let Some((own, loaded)) = identity.zip(node.get_own_history())
+            && own.retired_epochs.contains(&loaded.epoch)
             && !node.seal.is_sealed()
         {
             set_successor(&mut node, own.history.epoch);
@@ -221,6 +240,46 @@ pub(crate) fn boot_node(
         }
         _ => Ok(node),
     }
+}
+
+/// Returns what a node gives up if it cannot resume `log`, or `None` if it has already kept that log.
+fn describe_abandoned_files(
+    log: &StoredLog,
+    state: Option<&StoredState>,
+    applied: &AppliedState,
+) -> Option<AbandonedFiles> {
+    let history = state.map(|state| state.identity.history);
+    let (last, is_end_unreadable) = match log {
+        StoredLog::Empty => Default::default(),
+        StoredLog::Damaged { salvaged, .. } => (salvaged.last_nonempty, salvaged.is_end_unreadable),
+        StoredLog::Intact(contents) | StoredLog::Copied(contents) => {
+            // A checkpoint of the successor replaces the data of another history only after that was kept.
+            let successor = state.and_then(|state| state.seal.as_ref()?.successor);
+            if successor == Some(applied.get_epoch().0) && history != Some(applied.membership.history) {
+                return None;
+            }
+            let (evicted, loaded) = contents.entries.split_at(contents.evicted.len());
+            let last = loaded.iter().rfind(|entry| !entry.data.is_empty()).or(evicted.last());
+            (last.map_or(contents.base, LogEntry::get_position), false)
+        }
+    };
+    let last_nonempty = LogPosition { term: last.term.0, index: last.index.0 };
+    Some(AbandonedFiles { history, last_nonempty, is_end_unreadable })
+}
+
+/// Loads the entries of a damaged log that continue the checkpoint of `applied`, unless there are none. They are what an
+/// older copy of the disk would hold, so they serve a forced recovery, and vouch for no id.
+fn resume_prefix(node: &mut Node, prefix: WalContents, applied: &AppliedState) -> Option<()> {
+    let (stored, last) = (StoredState::decode(prefix.state.as_deref()?).ok()??, prefix.entries.last()?);
+    if prefix.entries.iter().any(|entry| entry.kind > MEMBERSHIP_KIND) {
+        return None;
+    }
+    // The frame with a later state may be damaged.
+    let (term, commit_index) = (stored.term.max(last.term.0), stored.commit_index.min(last.index.0));
+    let state = StoredState { term, commit_index, expects_checkpoint: false, ..stored };
+    resume_log(node, state, prefix, applied, false).ok()?;
+    node.context.outputs.retain(|output| !matches!(output, Output::CompactWal { .. }));
+    Some(())
 }
 
 /// Loads a whole log, or returns why it is of no use beside the checkpoint of `applied`.

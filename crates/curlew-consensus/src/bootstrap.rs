@@ -19,6 +19,7 @@ use crate::cluster_match::is_cluster_gone;
 use crate::context::Context;
 use crate::error::AdminError;
 use crate::group::GroupState;
+use crate::kept_files::keep_abandoned_files;
 use crate::membership::{AppliedState, Fork, History, LogPosition, Member, MemberRole, Membership, NO_ID};
 use crate::message::{Condition, RecoveryPlan, WireEntry};
 use crate::node::Node;
@@ -113,11 +114,13 @@ fn start_history(node: &mut Node, membership: Arc<Membership>) {
 
 /// Starts the epoch of `plan`, if this node is still sealed for it and has the log for which it was chosen.
 pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
-    let Node { context, group, .. } = node;
-    let (logged, last) = (group.get_log_end_membership(), group.get_log().get_last());
-    if node.seal.get_successor() != Some(plan.history.epoch) || (logged.history, last) != plan.log_end {
+    let log_end = (node.group.get_log_end_membership().history, node.group.get_log().get_last());
+    let is_chosen = node.seal.get_successor() == Some(plan.history.epoch) && log_end == plan.log_end;
+    if !is_chosen || !keep_abandoned_files(node, None) {
         return;
     }
+    let Node { context, group, .. } = node;
+    let (logged, last) = (group.get_log_end_membership(), group.get_log().get_last());
     context.peers.forget_foreign_reports();
     // The recovery commits the whole log. Its last configuration may have been acknowledged, although no node has
     // recorded that it committed. With logs missing, this node's removal is dropped, since it may be the only one left.

@@ -312,7 +312,10 @@ impl Consensus {
     /// for the newest `retention_bytes` and what a peer that is catching up still needs. Call it after
     /// every checkpoint. Repeating it frees what was kept for a peer.
     pub fn compact(&mut self, checkpoint_index: LogIndex, retention_bytes: u64) {
-        let Node { context, group, applier, writes, .. } = &mut self.node;
+        let Node { context, group, applier, writes, seal, trust, .. } = &mut self.node;
+        // Such a log may hold the only copy of its records.
+        let is_excluded = seal.is_sealed() || trust.get_damage().is_forked;
+        let retention_bytes = if is_excluded { u64::MAX } else { retention_bytes };
         if applier.get_activity() == Activity::Applying && !writes.is_wal_abandoned() {
             applier.compact_log(context, group, checkpoint_index.0, retention_bytes);
         }
@@ -321,7 +324,11 @@ impl Consensus {
     /// Frees the memory of the committed, durable entries before the newest `memory_bytes` of the log. They are
     /// read from the WAL for the applier or a follower that needs them.
     pub fn evict_entries(&mut self, memory_bytes: u64) {
-        let group = &mut self.node.group;
+        let Node { group, writes, .. } = &mut self.node;
+        // The intact entries of a damaged log are only in memory, until the first write of a new WAL.
+        if writes.is_wal_abandoned() || !writes.is_identity_durable() {
+            return;
+        }
         let through_index = group.get_durable_index().min(group.get_log().find_index_retaining(memory_bytes));
         group.get_log_mut().evict(through_index);
     }

@@ -149,4 +149,16 @@ pub enum AdminError {
     /// `begin_restore` has yet to learn whether a cluster exists or is being created.
     #[error("the node is still asking whether a cluster exists")]
     Discovering,
+    /// `recover` found intact entries that it cannot continue, after a gap or beside a damaged checkpoint.
+    #[error(
+        "the damaged files of {names} hold records that the newest usable log lacks; repair those files and restart, or \
+         add `--from NAME` with the name {source_name} to continue without those records; they then stay in kept files, \
+         for `curlew log --data-dir`"
+    )]
+    DamagedLogIsNewer {
+        /// The damaged members.
+        names: String,
+        /// The member with the newest usable log.
+        source_name: NodeName,
+    },
 }

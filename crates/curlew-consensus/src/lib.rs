@@ -25,6 +25,7 @@ mod entry_reader;
 mod error;
 mod follower;
 mod group;
+mod kept_files;
 mod leader;
 mod log;
 mod membership;

@@ -395,6 +395,12 @@ pub(crate) struct Report {
     pub remembered_sync_count: Option<(RaftId, u64)>,
     /// The time since the sender last streamed to a gateway with traffic, if it ever has.
     pub client_idle_time: Option<Duration>,
+    /// The history, if it is known, and the last entry with data of a log that the sender could not resume.
+    #[serde(default)]
+    pub damaged_log_end: Option<(Option<History>, LogPosition)>,
+    /// The names in the sender's `--peers` and last logged configuration that its newest committed one has never had.
+    #[serde(default)]
+    pub unconfirmed_names: BTreeSet<NodeName>,
 }
 
 impl Report {

@@ -118,7 +118,9 @@ impl Node {
             }
         }
         self.flush_write();
-        if self.applier.get_activity() == Activity::Applying && self.writes.is_identity_durable() {
+        // A checkpoint of a damaged log's intact entries would replace files that are not yet kept.
+        let has_wal = self.writes.is_identity_durable() && !self.writes.is_wal_abandoned();
+        if self.applier.get_activity() == Activity::Applying && has_wal {
             self.applier.emit_committed(&mut self.context, &self.group);
         }
     }
@@ -295,6 +297,14 @@ impl Node {
             membership_key: context.peers.get_newest().get_key(),
             configured_names: context.config.peers.keys().filter(|_| is_empty).cloned().collect(),
             client_idle_time: self.candidacy.get_client_idle_time(context.run_time),
+            damaged_log_end: trust
+                .get_damage()
+                .abandoned_files
+                .map(|files| (files.history, files.last_nonempty)),
+            unconfirmed_names: (context.config.peers.keys().chain(logged.members.keys()))
+                .filter(|name| !context.peers.get_newest().has_had_name(name))
+                .cloned()
+                .collect(),
             ..Report::default()
         }
     }

@@ -12,7 +12,7 @@ use curlew_protocol::admin::RecoverReport;
 use curlew_types::{Epoch, NodeName, Seq};
 
 use crate::error::AdminError;
-use crate::membership::{History, Membership};
+use crate::membership::{History, LogPosition, Membership};
 use crate::message::{Command, Condition, RecoveryPlan, Report};
 use crate::peers::{Peers, Reports, join_names};
 
@@ -122,6 +122,26 @@ impl<'a> ProbeRound<'a> {
             names if names.is_empty() => Ok(()),
             names => Err(AdminError::ReadError(names)),
         }
+    }
+
+    /// Returns the names that may have become members in entries which no answering member knows to be committed.
+    fn list_unconfirmed_names(&self) -> BTreeSet<&'a NodeName> {
+        let names = self.list_reports().into_iter().flat_map(|(_, report)| &report.unconfirmed_names);
+        names.filter(|name| !self.memberships.values().any(|known| known.has_had_name(name))).collect()
+    }
+
+    /// Returns the members with a damaged log that has entries which the log of `chosen` lacks.
+    fn list_newer_damaged_logs(&self, chosen: &Report) -> Vec<&'a NodeName> {
+        let ends = chosen.forks.iter().map(|fork| (fork.history, fork.last)).chain([chosen.log_end]);
+        let is_newer = |(history, last): (Option<History>, LogPosition)| {
+            let is_covering = |(own, end)| history.is_none_or(|history| history == own) && last <= end;
+            last.index > 0 && !ends.clone().any(is_covering)
+        };
+        let reports = self.list_reports().into_iter();
+        reports
+            .filter(|(_, report)| report.damaged_log_end.is_some_and(is_newer))
+            .map(|(name, _)| name)
+            .collect()
     }
 
     /// Returns the members that hold a log.
@@ -263,15 +283,25 @@ impl Recovery {
             return Err(AdminError::LostMemberAnswers(name.clone()));
         }
         let members = &round.members;
-        let silent_names = Vec::from_iter(
-            members.iter().copied().filter(|name| !round.reports.contains_key(*name)).cloned(),
-        );
+        let unconfirmed_names = round.list_unconfirmed_names();
+        // A node of another cluster holds nothing of this one.
+        let is_foreign = |name: &NodeName| {
+            !members.contains(name)
+                && round
+                    .peers
+                    .get_recent_reports()
+                    .any(|(other, report)| other == name && round.peers.is_foreign(report))
+        };
+        let is_silent = |name: &&NodeName| !round.reports.contains_key(*name) && !is_foreign(name);
+        let silent_names =
+            Vec::from_iter(members.union(&unconfirmed_names).copied().filter(is_silent).cloned());
         if !is_overdue && (members.is_empty() || !silent_names.is_empty()) {
             return Ok(false);
         }
         round.check_readability()?;
-        if let Some(name) = self.lost_names.iter().find(|name| !members.is_empty() && !members.contains(name))
-        {
+        let is_known =
+            |name| members.is_empty() || members.contains(name) || unconfirmed_names.contains(name);
+        if let Some(name) = self.lost_names.iter().find(|name| !is_known(*name)) {
             return Err(AdminError::UnknownMember(name.clone()));
         }
         if silent_names.iter().any(|name| !self.lost_names.contains(name)) {
@@ -280,7 +310,13 @@ impl Recovery {
             let flags = format!("--lost {}{source_flag}", silent_names.join(","));
             return Err(AdminError::MembersSilent { names: silent_names.join(", "), flags });
         }
-        round.choose_bootstrap_node(self.source_name.as_ref()).map(|_| true)
+        let chosen = round.choose_bootstrap_node(self.source_name.as_ref())?;
+        let damaged_names = round.list_newer_damaged_logs(&round.reports[chosen]);
+        if self.source_name.is_none() && !damaged_names.is_empty() {
+            let (names, source_name) = (join_names(damaged_names), chosen.clone());
+            return Err(AdminError::DamagedLogIsNewer { names, source_name });
+        }
+        Ok(true)
     }
 
     /// Chooses the bootstrap node among the members of `sealed`, whose logs are final.
@@ -312,6 +348,7 @@ impl Recovery {
             awaited_names: sealed.reports.keys().cloned().collect(),
             may_lose_records: !self.lost_names.is_empty()
                 || abandons_epoch
+                || !sealed.list_newer_damaged_logs(kept).is_empty()
                 || !sealed.has_complete_logs(kept.log_end.0)
                 || !sealed.list_logs().iter().all(|(_, other)| is_kept(other)),
         };

@@ -6,11 +6,11 @@ use std::time::Duration;
 use curlew_protocol::admin::ReadmitReport;
 use curlew_types::Epoch;
 
-use crate::api::Output;
 use crate::applier::{Activity, CheckpointNeed};
 use crate::cluster_match::explain_cluster_ambiguity;
 use crate::error::AdminError;
 use crate::group::GroupState;
+use crate::kept_files::{keep_abandoned_files, keep_files, remove_repaired_files};
 use crate::membership::{Fork, History, Membership, NO_ID, RaftId};
 use crate::message::{Body, Condition, JoinRequest};
 use crate::node::Node;
@@ -19,7 +19,6 @@ use crate::sealing;
 use crate::trust::{Damage, Identity, Trust};
 
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(40);
-const KEEP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 type ReadmitResult = Result<ReadmitReport, AdminError>;
 
@@ -28,6 +27,8 @@ pub(crate) struct Rejoin {
     /// The id under which this boot asks to join a history. It is stored only once a leader has admitted it.
     next_id: Option<(History, RaftId)>,
     next_join_at: Duration,
+    /// The id under which this boot has removed the files of earlier repairs.
+    repaired_id: RaftId,
     /// The request id of the last `member readmit`, when it arrived, and its result.
     readmission: Option<(u64, Duration, Option<ReadmitResult>)>,
 }
@@ -53,6 +54,9 @@ impl Rejoin {
                     node.election.restart_timer(&mut node.context);
                 }
             }
+        }
+        if self.repaired_id != node.context.sender.id && remove_repaired_files(node) {
+            self.repaired_id = node.context.sender.id;
         }
         let needs_id = node.seal.is_sealed() || !node.trust.get_condition().has_valid_id();
         if needs_id && node.applier.get_activity() == Activity::Applying {
@@ -84,13 +88,15 @@ impl Rejoin {
                 self.next_join_at = context.now + JOIN_RETRY_INTERVAL;
                 context.send(&leader, Body::Join(JoinRequest { id, history, join_index }));
             }
+        } else if node.group.get_commit_index() >= join_index {
+            // The entry that admits this id is newer than anything in this log.
+            node.mark_forked(join_index);
+        } else if !keep_abandoned_files(node, Some((history, join_index))) {
+            // The next two steps remove files.
         } else if node.trust.get_damage().has_damaged_checkpoint {
             let damage = Damage { has_damaged_checkpoint: false, ..node.trust.get_damage().clone() };
             node.trust.record_damage(Condition::Damaged, damage);
             node.applier.discard_state(&mut node.context);
-        } else if node.group.get_commit_index() >= join_index {
-            // The entry that admits this id is newer than anything in this log.
-            node.mark_forked(join_index);
         } else {
             // A new id has made no promises. Its log is like that of any follower that is behind.
             let (term, commit_index) = (node.group.get_log().get_last().term, node.group.get_commit_index());
@@ -138,23 +144,6 @@ fn is_log_compatible(node: &Node, membership: &Membership) -> bool {
     let is_continued = node.get_own_history() == Some(membership.history)
         || (membership.is_forming() && membership.forks.iter().any(is_prefix));
     last.index == 0 || (is_continued && !node.trust.get_damage().is_forked)
-}
-
-/// Returns the prefix of this sealed node's kept files, and asks for them if they are not yet kept.
-fn keep_files(node: &mut Node) -> Option<String> {
-    let has_failed = match node.seal.get_kept_files() {
-        KeptFiles::Kept(prefix) => return Some(prefix.clone()),
-        KeptFiles::Absent => false,
-        KeptFiles::Failed(at) if node.context.now >= *at + KEEP_RETRY_INTERVAL => true,
-        KeptFiles::Failed(_) | KeptFiles::Requested { .. } => return None,
-    };
-    if node.is_seal_durable() {
-        let label =
-            format!("{}-{}", Epoch(node.get_own_history()?.epoch), node.group.get_log().get_last_index());
-        node.seal.set_kept_files(KeptFiles::Requested { has_failed });
-        node.context.outputs.push_back(Output::KeepFiles { label });
-    }
-    None
 }
 
 fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<ReadmitReport>, AdminError> {

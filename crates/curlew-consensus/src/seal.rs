@@ -54,6 +54,8 @@ impl Seal {
 pub(crate) enum KeptFiles {
     #[default]
     Absent,
+    /// The request waits until the log's uncommitted entries are written again.
+    Rewriting,
     Requested {
         has_failed: bool,
     },

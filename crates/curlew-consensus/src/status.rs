@@ -103,7 +103,7 @@ pub(crate) fn explain_not_ready(node: &Node) -> Option<String> {
         ),
         _ if node.writes.is_disk_full() => "the disk is full".to_owned(),
         _ if let KeptFiles::Failed(_) | KeptFiles::Requested { has_failed: true } = node.seal.get_kept_files() => {
-            "it could not keep its data after a forced recovery, and tries again; without hard links its disk \
+            "it could not keep its data before it rejoins, and tries again; without hard links its disk \
              needs space for a copy of that data, so free some, or save the data directory elsewhere and empty it"
                 .to_owned()
         }

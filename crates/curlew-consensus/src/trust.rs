@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::group::RaftGroup;
-use crate::membership::{History, MemberRole, MembershipVersion, NO_ID, RaftId};
+use crate::membership::{History, LogPosition, MemberRole, MembershipVersion, NO_ID, RaftId};
 use crate::message::{Condition, Report};
 use crate::peers::{DISCOVERY_DURATION, Reports};
 
@@ -52,6 +52,19 @@ pub(crate) struct Damage {
     pub is_forked: bool,
     /// A checkpoint that could not be loaded is still on disk, and must be discarded before a new log is created.
     pub has_damaged_checkpoint: bool,
+    /// Files that the start could not resume. They must be kept before anything replaces them.
+    pub abandoned_files: Option<AbandonedFiles>,
+}
+
+/// What a start could read of a log that it could not resume.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AbandonedFiles {
+    /// The history of its last readable state.
+    pub history: Option<History>,
+    /// Its last readable entry with data, which the log in memory may lack.
+    pub last_nonempty: LogPosition,
+    /// The device failed to read its end, which may hold any history, a seal or a fork's mark.
+    pub is_end_unreadable: bool,
 }
 
 #[derive(Default)]

@@ -66,6 +66,9 @@ pub fn boot_from_disk(
     };
     let limit = StoredLog::create_load_limit(applied.index, config.log_memory_bytes);
     let (wal, log) = StoredLog::split(Wal::open_with_limit(Arc::clone(&disk), config.wal, limit)?);
+    if let Some(damage) = wal.as_ref().and_then(Wal::get_skipped_damage) {
+        tracing::warn!(%damage, "the checkpoint covers a damaged segment, so the retained log starts after it");
+    }
     let mut random = ChaCha8Rng::from_seed(config.derive_seed("consensus"));
     let (name, peers, timeouts) = (config.name.clone(), config.peers.clone(), config.timeouts);
     let consensus_config = Config {

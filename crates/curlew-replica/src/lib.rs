@@ -43,6 +43,7 @@ mod query_worker;
 mod room_access;
 mod route;
 mod router;
+mod salvaged_records;
 mod stored_data;
 mod subscriptions;
 #[cfg(test)]
@@ -75,6 +76,7 @@ pub use query_queue::QueryQueue;
 pub use query_worker::QueryWorker;
 pub use room_access::{AccessJob, AccessResults};
 pub use router::{Router, RouterInput};
+pub use salvaged_records::SalvagedRecords;
 pub use stored_data::{StoredData, StoredDataError};
 pub use subscriptions::{
     MIN_WATCH_WORKER_COUNT, Subscriptions, SubscriptionsInput, WatchCounts, WatchQueue, WatchWorker,

@@ -12,6 +12,8 @@ use crate::{
 };
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a write is retried while the device fails a read that it needs. A start then repairs the log.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after a sync from which a copy of the log that lacks it is recognized, however it is restored.
 const MARKER_RENEWAL_DELAY: Duration = Duration::from_secs(5);
 /// A segment ends after this fraction of the retention time, within the limits, since it is removed only as a whole.
@@ -42,8 +44,10 @@ pub struct LogWriter {
     /// The batches that are not yet appended to `wal`.
     batches: Vec<WalBatch>,
     last_unsynced_id: Option<WriteId>,
-    /// Set while the disk is full.
+    /// Set while the disk is full, or fails reads.
     retry_at: Option<Duration>,
+    /// Set while the disk fails reads.
+    read_error_deadline: Option<Duration>,
     /// Set while a sync is newer than the log's marker.
     renew_marker_at: Option<Duration>,
     segment_time: Duration,
@@ -74,6 +78,7 @@ impl LogWriter {
             batches,
             last_unsynced_id,
             retry_at: None,
+            read_error_deadline: None,
             renew_marker_at: None,
             segment_time: (config.log_retention_time / SEGMENTS_PER_RETENTION_TIME)
                 .clamp(MIN_SEGMENT_TIME, MAX_SEGMENT_TIME),
@@ -148,15 +153,30 @@ impl StateMachine for LogWriter {
         if self.retry_at.is_some_and(|retry_at| now.monotonic < retry_at) {
             return self.retry_at;
         }
+        let read_error_deadline = self.read_error_deadline.take();
         match (self.write_pending(now.monotonic, outbox), self.retry_at.take()) {
             (Ok(()), None) => {}
+            (Ok(()), Some(_)) if read_error_deadline.is_some() => tracing::info!("the log is readable again"),
+            (Err(StorageError::Damaged(damage)), _)
+                if damage.is_unreadable
+                    && read_error_deadline.is_none_or(|deadline| now.monotonic < deadline) =>
+            {
+                if read_error_deadline.is_none() {
+                    tracing::warn!(%damage, "cannot write the log, and will try again");
+                }
+                self.read_error_deadline = read_error_deadline.or(Some(now.monotonic + READ_ERROR_TIMEOUT));
+                self.retry_at = Some(now.monotonic + DISK_FULL_RETRY_DELAY);
+            }
             (Ok(()), Some(_)) => tracing::info!("the disk has space again"),
             (Err(error), previous_retry) if error.is_disk_full() => {
                 if previous_retry.is_none() {
                     tracing::error!(%error, "cannot write the log until space is freed");
                 }
                 self.retry_at = Some(now.monotonic + DISK_FULL_RETRY_DELAY);
-                outbox.push(Output::Driver(DriverInput::DiskFull));
+                // Only a completed write tells the driver that the disk has space again.
+                if self.last_unsynced_id.is_some() {
+                    outbox.push(Output::Driver(DriverInput::DiskFull));
+                }
                 outbox.push(Output::CommittedLog(CommittedLogInput::DiskFull));
                 outbox.record(Measurement::DiskFull);
             }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use curlew_consensus::{AppliedState, EntryPayload, StoredLog};
 use curlew_protocol::admin::LogPage;
 use curlew_state::{Batch, BatchError, State, StateConfig, Version};
-use curlew_storage::{CheckpointStore, Disk, StorageError, Wal, WalConfig};
+use curlew_storage::{CheckpointStore, Disk, LoadLimit, StorageError, Wal, WalConfig};
 use curlew_types::parallel::RunParallel;
 use curlew_types::{CallError, LogIndex, Seq};
 
@@ -46,7 +46,7 @@ pub struct StoredData {
     pub version: Version,
     /// The last record that the node had noted as committed.
     pub committed_seq: Seq,
-    /// Why the log was not read, in which case `version` is the checkpoint's.
+    /// Why the log was not read whole. `version` then has only the entries that continue the checkpoint without a gap.
     pub log_error: Option<String>,
     /// The reader works only while its `Wal` is open.
     log: Option<(BatchReader, LogWindow, Wal)>,
@@ -55,21 +55,30 @@ pub struct StoredData {
 impl StoredData {
     /// Loads the checkpoint on `disk`, and applies the log. Opening a log writes, so `disk` should discard writes.
     pub fn load(disk: Arc<dyn Disk>, run_parallel: RunParallel) -> Result<Self, StoredDataError> {
-        let (wal, log) = StoredLog::split(Wal::open(Arc::clone(&disk), WalConfig::default())?);
-        let (mut state, mut applied) = match load_checkpoint(disk, run_parallel) {
-            Err(_) if log.list_entries_after(&AppliedState::default()).is_some() => Default::default(),
-            loaded => loaded?,
+        let (loaded, checkpoint_error) = match load_checkpoint(Arc::clone(&disk), run_parallel) {
+            Ok(loaded) => (loaded, None),
+            Err(error) => (Default::default(), Some(error)),
+        };
+        let (mut state, mut applied): (State, AppliedState) = loaded;
+        let limit = LoadLimit { checkpoint_index: applied.index, ..LoadLimit::NONE };
+        let (wal, log) = StoredLog::split(Wal::open_with_limit(disk, WalConfig::default(), limit)?);
+        let later_entries = log.list_entries_after(&applied);
+        let has_entries = later_entries.as_ref().is_some_and(|(entries, _)| !entries.is_empty());
+        if let Some(error) = checkpoint_error.filter(|_| !has_entries) {
+            return Err(error.into());
+        }
+        let log_damage = match &log {
+            StoredLog::Damaged { reason, .. } => Some(format!("its log cannot be read: {reason}")),
+            _ => None,
         };
         state.set_epoch(applied.get_epoch(), StateConfig::default());
         let mut committed_seq = state.publish().seq();
-        let Some((entries, commit_index)) = log.list_entries_after(&applied) else {
+        let Some((entries, commit_index)) = later_entries.filter(|_| has_entries || log_damage.is_none())
+        else {
             let has_checkpoint = applied != AppliedState::default();
             let reason = match log {
                 StoredLog::Empty if !has_checkpoint => return Err(StoredDataError::Empty),
-                StoredLog::Damaged { reason, .. } => {
-                    format!("its log cannot be read: {reason}")
-                }
-                _ => "its log does not continue its checkpoint".to_owned(),
+                _ => log_damage.unwrap_or("its log does not continue its checkpoint".to_owned()),
             };
             if !has_checkpoint {
                 return Err(StoredDataError::Log(reason));
@@ -92,7 +101,16 @@ impl StoredData {
         }
         let window = LogWindow { first_index: LogIndex(0), last_index: applied.index, unsynced: Vec::new() };
         let log = wal.map(|wal| (BatchReader::new(wal.create_reader()), window, wal));
-        Ok(Self { version: state.publish(), committed_seq, log_error: None, log })
+        Ok(Self { version: state.publish(), committed_seq, log_error: log_damage, log })
+    }
+
+    /// Returns whether [`Self::read_log_page`] reaches every segment. Otherwise
+    /// [`SalvagedRecords`](crate::SalvagedRecords) may hold more.
+    pub fn is_log_whole(&mut self) -> bool {
+        let is_whole = |(reader, _, wal): &mut (BatchReader, _, Wal)| {
+            wal.get_skipped_damage().is_none() && !reader.wal_mut().has_gap()
+        };
+        self.log.as_mut().is_some_and(is_whole)
     }
 
     /// Returns the first page of the records that `query` selects.

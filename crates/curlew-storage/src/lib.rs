@@ -28,6 +28,6 @@ pub use transfer::{
     TransferResponse, TransferServer,
 };
 pub use wal::{
-    DataSummary, LoadLimit, LogEntry, LogPosition, SegmentSpan, Wal, WalBatch, WalConfig, WalContents,
-    WalMaintenance, WalReader, WalRecovery,
+    DataSummary, LoadLimit, LogEntry, LogPosition, SalvagedLog, SegmentSpan, Wal, WalBatch, WalConfig,
+    WalContents, WalMaintenance, WalReader, WalRecovery,
 };

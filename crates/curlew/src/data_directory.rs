@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use curlew_node::disk::FileDisk;
-use curlew_replica::StoredData;
-use curlew_storage::{Disk, DiskFile, FileIdentity};
+use curlew_protocol::admin::LogPage;
+use curlew_replica::{LogQuery, SalvagedRecords, StoredData, StoredDataError};
+use curlew_storage::{Disk, DiskFile, FileIdentity, StorageError, check_directory};
 
 use crate::output::print_notice;
 use crate::progress::create_spinner;
@@ -16,26 +17,105 @@ use crate::progress::create_spinner;
 /// Loads `path`: a data directory, or a directory joined with the prefix of the kept files in it.
 /// It prints a notice if the data may be incomplete or uncommitted.
 pub fn load_data_directory(path: &Path) -> anyhow::Result<StoredData> {
-    let spinner = create_spinner("loading the checkpoint and the log");
-    let data = load_files(path).with_context(|| format!("cannot read {}", path.display()))?;
-    drop(spinner);
+    let data = open_files(path).and_then(|(disk, _lock)| load_stored_data(&disk));
+    let data = data.with_context(|| format!("cannot read {}", path.display()))?;
+    print_completeness(&data);
+    Ok(data)
+}
+
+fn load_stored_data(disk: &Arc<dyn Disk>) -> anyhow::Result<StoredData> {
+    let _spinner = create_spinner("loading the checkpoint and the log");
+    Ok(StoredData::load(Arc::clone(disk), curlew_node::run_parallel)?)
+}
+
+fn print_completeness(data: &StoredData) {
     let (committed_seq, last_seq) = (data.committed_seq, data.version.seq());
     if let Some(reason) = &data.log_error {
         print_notice(format_args!(
-            "warning: only the checkpoint at seq {last_seq} is read, because {reason}"
+            "warning: only the state at seq {last_seq} is read, because {reason}; \
+             `curlew log --data-dir` shows any later records that are intact"
         ));
-    } else if committed_seq < last_seq {
+    }
+    if committed_seq < last_seq {
         print_notice(format_args!(
             "the records after seq {committed_seq} are included, although the node had not noted whether they committed"
         ));
     }
-    Ok(data)
 }
 
-fn load_files(path: &Path) -> anyhow::Result<StoredData> {
+/// The records of a data directory. After any damage, they are those of the log's intact frames.
+pub struct DirectoryLog {
+    disk: Arc<dyn Disk>,
+    _lock: Option<File>,
+    source: LogSource,
+}
+
+enum LogSource {
+    Whole(Box<StoredData>),
+    Salvaged(Box<SalvagedRecords>),
+}
+
+impl DirectoryLog {
+    /// Loads `path`, as [`load_data_directory`] does.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        Self::load_files(path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn load_files(path: &Path) -> anyhow::Result<Self> {
+        let (disk, _lock) = open_files(path)?;
+        let source = match load_stored_data(&disk).map(|mut data| (data.is_log_whole(), data)) {
+            Ok((true, data)) => {
+                print_completeness(&data);
+                LogSource::Whole(Box::new(data))
+            }
+            Ok((false, data)) => {
+                let reason = data.log_error.clone().unwrap_or("its log has a gap".to_owned());
+                salvage_records(&disk, &reason)?.unwrap_or_else(|| {
+                    print_completeness(&data);
+                    LogSource::Whole(Box::new(data))
+                })
+            }
+            Err(error) => salvage_records(&disk, &error.to_string())?.ok_or(error)?,
+        };
+        Ok(Self { disk, _lock, source })
+    }
+
+    /// Returns the first page of the records that `query` selects.
+    pub fn read_page(&mut self, query: &LogQuery) -> anyhow::Result<LogPage> {
+        match &mut self.source {
+            LogSource::Salvaged(records) => Ok(records.read_log_page(query)?),
+            LogSource::Whole(data) => match data.read_log_page(query) {
+                // Loading reads no retired segment.
+                Err(StoredDataError::Storage(StorageError::Damaged(damage))) => {
+                    self.source = salvage_records(&self.disk, &damage.to_string())?.ok_or(damage)?;
+                    self.read_page(query)
+                }
+                page => Ok(page?),
+            },
+        }
+    }
+}
+
+/// Returns the intact records on `disk`, if there are any, and prints which they are. `reason` names the damage.
+fn salvage_records(disk: &Arc<dyn Disk>, reason: &str) -> anyhow::Result<Option<LogSource>> {
+    let records = SalvagedRecords::load(Arc::clone(disk))?;
+    let runs =
+        Vec::from_iter(records.list_runs().iter().map(|run| format!("{} to {}", run.start(), run.end())));
+    if runs.is_empty() {
+        return Ok(None);
+    }
+    print_notice(format_args!(
+        "warning: only the intact records {} are read, because {reason}; the last of each run may not have committed",
+        runs.join(", ")
+    ));
+    Ok(Some(LogSource::Salvaged(Box::new(records))))
+}
+
+/// Returns the files at `path`, and the lock that keeps them unchanged.
+fn open_files(path: &Path) -> anyhow::Result<(Arc<dyn Disk>, Option<File>)> {
     let path = std::path::absolute(path)?;
     // Kept files never change, so their node may run. Otherwise the lock keeps it from starting during the read.
-    let (disk, _lock) = match (path.parent(), path.file_name()) {
+    let (disk, lock) = match (path.parent(), path.file_name()) {
         (Some(directory), Some(name)) if !path.is_dir() => {
             let disk = UnchangedDisk::open(directory, format!("{}.", name.to_string_lossy()))?;
             ensure!(!disk.list_files()?.is_empty(), "it is neither a directory nor the prefix of kept files");
@@ -50,7 +130,8 @@ fn load_files(path: &Path) -> anyhow::Result<StoredData> {
             (UnchangedDisk::open(&path, String::new())?, Some(lock))
         }
     };
-    Ok(StoredData::load(Arc::new(disk), curlew_node::run_parallel)?)
+    check_directory(&disk)?;
+    Ok((Arc::new(disk), lock))
 }
 
 /// The files whose names start with `prefix`, under the rest of their names. It reports a full disk for new files,

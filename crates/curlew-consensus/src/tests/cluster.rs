@@ -502,6 +502,8 @@ impl Cluster {
             }
             Event::FilesKept(label) => {
                 process.has_kept_files = node.can_keep_files;
+                process.has_abandoned_files &= !node.can_keep_files;
+                node.kept_labels.extend(node.can_keep_files.then(|| label.clone()));
                 consensus.handle_files_kept(now, node.can_keep_files.then_some(label));
             }
             Event::Discarded => {
@@ -634,6 +636,10 @@ impl Cluster {
                 self.schedule(milliseconds(2), index, Event::WalRead(first_index, entries));
             }
             Output::CreateWal => {
+                assert!(
+                    !std::mem::take(&mut process.has_abandoned_files),
+                    "n{index} replaces a damaged log without keeping it"
+                );
                 process.wal = None;
                 node.disk.set_capacity_bytes(None);
                 process.wal = Some(Wal::create(node.disk.to_shared(), WAL_CONFIG).unwrap());
@@ -681,7 +687,10 @@ impl Cluster {
                 });
                 assert_eq!(self.admin_results.insert(id, result), None);
             }
-            Output::KeepFiles { label } => self.schedule(milliseconds(5), index, Event::FilesKept(label)),
+            Output::KeepFiles { label, .. } => self.schedule(milliseconds(5), index, Event::FilesKept(label)),
+            Output::RemoveKeptFiles { label_prefix } => {
+                node.kept_labels.retain(|label| !label.starts_with(&label_prefix))
+            }
             Output::FetchCheckpoint { .. } | Output::Peers(_) => {}
         }
     }

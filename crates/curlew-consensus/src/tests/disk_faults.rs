@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_storage::{LogEntry, Wal, WalBatch, WalContents};
+use curlew_storage::{LogEntry, SalvagedLog, Wal, WalBatch, WalContents};
 use curlew_types::{LogIndex, Term};
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
@@ -37,7 +37,11 @@ pub(super) fn move_to_new_disk(cluster: &mut Cluster, index: usize) {
 
 pub(super) fn compact_everywhere(cluster: &mut Cluster) {
     cluster.run_for(seconds(11));
-    cluster.get_running().into_iter().for_each(|index| cluster.write_checkpoint(index, 0));
+    for index in cluster.get_running() {
+        cluster.write_checkpoint(index, 0);
+        // A power loss could otherwise bring the compacted segments back, and a start would use them.
+        cluster.nodes[index].disk.to_shared().sync_directory().unwrap();
+    }
 }
 
 fn get_checkpoint(cluster: &Cluster, index: usize) -> State {
@@ -331,7 +335,7 @@ fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
     let damaged = StoredLog::Damaged {
         reason: "a checksum is wrong".into(),
         is_unreadable: false,
-        state: Some(vec![99].into()),
+        salvaged: SalvagedLog { state: Some(vec![99].into()), ..SalvagedLog::default() },
     };
     assert_eq!(start_from(0, timeouts, damaged), Some(StartError::UnknownStateVersion(99)));
     let entries = vec![LogEntry { index: LogIndex(1), term: Term(1), kind: 7, data: Bytes::new() }];

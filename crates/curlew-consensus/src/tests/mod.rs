@@ -2,6 +2,7 @@
 
 mod administration;
 mod cluster;
+mod damaged_logs;
 mod decoding;
 mod disk_faults;
 mod foreign_directories;

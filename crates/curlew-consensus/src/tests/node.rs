@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_storage::{DiskImage, MemoryDisk, Wal, WalConfig};
+use curlew_storage::{DiskImage, LoadLimit, MemoryDisk, Wal, WalConfig};
 use curlew_types::NodeName;
 
 use crate::membership::LogPosition;
@@ -75,6 +75,7 @@ pub struct Node {
     pub sync_latency: Duration,
     pub apply_latency: Duration,
     pub can_keep_files: bool,
+    pub kept_labels: Vec<String>,
     pub paused_until: Duration,
     /// The disk was rolled back in place, and no leader has caught the node up since.
     pub is_rolled_back: bool,
@@ -92,6 +93,8 @@ pub struct Process {
     pub is_sync_scheduled: bool,
     pub is_fetching: bool,
     pub has_kept_files: bool,
+    /// The log was damaged at the start, and has not been kept.
+    pub has_abandoned_files: bool,
     pub timer_at: Option<Duration>,
 }
 
@@ -122,6 +125,7 @@ impl Node {
             sync_latency: Duration::from_millis(1),
             apply_latency: Duration::from_micros(100),
             can_keep_files: true,
+            kept_labels: Vec::new(),
             paused_until: Duration::ZERO,
             is_rolled_back: false,
             promised: Default::default(),
@@ -130,12 +134,15 @@ impl Node {
 
     pub fn start(&mut self, now: Duration, seed: u64) {
         self.disk.set_capacity_bytes(None);
-        let (wal, log) = StoredLog::split(Wal::open(self.disk.to_shared(), WAL_CONFIG).unwrap());
         let (checkpoint, state) = match &self.checkpoint {
             Checkpoint::Absent => (LocalCheckpoint::Absent, State::default()),
             Checkpoint::Intact(state) => (LocalCheckpoint::Intact(state.applied.clone()), state.clone()),
             Checkpoint::Damaged => (LocalCheckpoint::Damaged, State::default()),
         };
+        let limit = LoadLimit { checkpoint_index: state.applied.index, ..LoadLimit::NONE };
+        let (wal, log) =
+            StoredLog::split(Wal::open_with_limit(self.disk.to_shared(), WAL_CONFIG, limit).unwrap());
+        let has_abandoned_files = matches!(log, StoredLog::Damaged { .. });
         let config = Config {
             name: self.name.clone(),
             peers: self.peers.clone(),
@@ -156,6 +163,7 @@ impl Node {
             is_sync_scheduled: false,
             is_fetching: false,
             has_kept_files: false,
+            has_abandoned_files,
             timer_at: None,
         });
     }

@@ -80,6 +80,9 @@ pub fn recover_as_advised(cluster: &mut Cluster, index: usize) -> Result<(), Adm
                 cluster.count("epochs diverged");
                 from = logs.split(' ').next().map(parse_name);
             }
+            Err(AdminError::DamagedLogIsNewer { source_name, .. }) if from.is_none() => {
+                from = Some(parse_name(&source_name));
+            }
             result => return result,
         }
     }

@@ -3,6 +3,7 @@
 
 mod backup;
 mod fetch;
+mod keep;
 mod replay;
 mod restore;
 mod stored;
@@ -22,6 +23,7 @@ use curlew_types::{LogIndex, NodeName, Seq};
 
 use self::backup::Backups;
 use self::fetch::Fetch;
+pub(crate) use self::keep::KeepRequest;
 pub use self::replay::BackupReplay;
 use self::restore::Restore;
 pub(crate) use self::restore::VerifiedBackup;
@@ -58,8 +60,10 @@ pub enum CheckpointerInput {
     CancelFetch,
     /// Commits the fetched checkpoint with this state, and has the applier load it.
     Install(AppliedState),
-    /// Keeps the log and the checkpoint under names with this label, before another epoch's data replaces them.
-    KeepFiles(String),
+    /// Keeps the log and the checkpoint under other names, before the node replaces them.
+    KeepFiles(KeepRequest),
+    /// Removes the kept files whose label starts with this text.
+    RemoveKeptFiles(String),
     /// Deletes the checkpoint, and has the applier empty its state.
     Discard,
     /// A peer asks for a part of this node's checkpoint.
@@ -97,6 +101,8 @@ pub struct Checkpointer {
     fetch: Option<Fetch>,
     backups: Backups,
     restore: Option<Restore>,
+    /// It waits for a checkpoint from memory, because the stored data is damaged.
+    keep_request: Option<KeepRequest>,
 }
 
 impl Checkpointer {
@@ -112,6 +118,7 @@ impl Checkpointer {
             fetch: None,
             backups: Backups::new(),
             restore: None,
+            keep_request: None,
         }
     }
 
@@ -143,8 +150,13 @@ impl Checkpointer {
             // Its files stay until the next checkpoint, so that another fetch can reuse them.
             CheckpointerInput::CancelFetch => self.fetch = None,
             CheckpointerInput::Install(applied) => self.install_fetched(&applied, outbox)?,
-            CheckpointerInput::KeepFiles(label) => {
-                outbox.push(Output::Driver(DriverInput::FilesKept(self.keep_files(&label)?)))
+            CheckpointerInput::KeepFiles(request) => {
+                self.keep_request = request.keep_files(&self.store, None, self.run_parallel, outbox)?;
+            }
+            CheckpointerInput::RemoveKeptFiles(label_prefix) => {
+                if let Err(error) = self.store.remove_superseded_files(&label_prefix) {
+                    tracing::warn!(%error, "cannot remove the kept files of a repair, and tries again at the next start");
+                }
             }
             CheckpointerInput::Discard => {
                 (self.write, self.fetch) = (None, None);
@@ -241,21 +253,6 @@ impl Checkpointer {
         }
     }
 
-    /// Returns the prefix of the kept files, or `None` if the disk is full.
-    fn keep_files(&self, label: &str) -> Result<Option<String>, StorageError> {
-        match self.store.keep_superseded_files(label) {
-            Ok(prefix) => {
-                tracing::warn!(
-                    "this node's data may hold writes that its next epoch lacks; \
-                     it stays in the data directory as {prefix}* until you delete those files"
-                );
-                Ok(Some(prefix.trim_end_matches('.').to_owned()))
-            }
-            Err(error) if error.is_disk_full() => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-
     fn install_fetched(&mut self, applied: &AppliedState, outbox: &mut Outbox) -> Result<(), StorageError> {
         self.write = None;
         self.backups.fail_waiting("it is installing a peer's");
@@ -303,7 +300,11 @@ impl Checkpointer {
             Err(error @ (StorageError::DiskFull { .. } | StorageError::Damaged(_))) => {
                 tracing::warn!(%error, "cannot write a checkpoint, and will try again");
                 if error.is_disk_full() {
-                    outbox.push(Output::CommittedLog(CommittedLogInput::DiskFull));
+                    // The retention must not free space by removing a log that is about to be kept.
+                    outbox.push(match self.keep_request.take() {
+                        Some(_) => Output::Driver(DriverInput::FilesKept(None)),
+                        None => Output::CommittedLog(CommittedLogInput::DiskFull),
+                    });
                 }
                 self.backups.fail_waiting(error);
                 None
@@ -312,6 +313,10 @@ impl Checkpointer {
         };
         self.write = None;
         outbox.push(Output::Driver(DriverInput::CheckpointWritten(summary)));
+        if let Some(request) = self.keep_request.take_if(|_| summary.is_some()) {
+            let written_index = summary.map(|summary| summary.index);
+            self.keep_request = request.keep_files(&self.store, written_index, self.run_parallel, outbox)?;
+        }
         Ok(None)
     }
 

@@ -21,7 +21,7 @@ use curlew_types::{CallError, LogIndex, NodeName, SystemCode, Term};
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
 use self::stall::StallDetector;
-use crate::checkpointer::VerifiedBackup;
+use crate::checkpointer::{KeepRequest, VerifiedBackup};
 use crate::committed_log::{LogRead, LogRequest, LogWindow};
 use crate::executor::Permit;
 use crate::router::ConsensusView;
@@ -289,7 +289,12 @@ impl Driver {
             ConsensusOutput::FetchCheckpoint { min_index, is_current_superseded, peers } => {
                 return self.checkpoints.fetch(min_index, is_current_superseded, peers, outbox);
             }
-            ConsensusOutput::KeepFiles { label } => Output::Checkpointer(CheckpointerInput::KeepFiles(label)),
+            ConsensusOutput::KeepFiles { label, applied_index } => {
+                Output::Checkpointer(CheckpointerInput::KeepFiles(KeepRequest { label, applied_index }))
+            }
+            ConsensusOutput::RemoveKeptFiles { label_prefix } => {
+                Output::Checkpointer(CheckpointerInput::RemoveKeptFiles(label_prefix))
+            }
             ConsensusOutput::DiscardAppliedState => return self.checkpoints.discard(outbox),
             ConsensusOutput::AdminResult { id, result } => {
                 let address = self.admin_requests.remove(&id).expect("an admin operation has one result");

@@ -13,7 +13,7 @@ use super::Checker;
 const KEPT_FILE_PREFIX: &str = "node-superseded-";
 
 /// Returns a disk with the files of `disk` whose names start with `prefix`, under the rest of their names.
-fn copy_files(disk: &MemoryDisk, prefix: &str) -> MemoryDisk {
+pub(crate) fn copy_files(disk: &MemoryDisk, prefix: &str) -> MemoryDisk {
     let copy = MemoryDisk::new(0);
     copy.restore_image(&disk.capture_image(), true);
     let names = copy.list_files().expect("a new disk has no fault").into_iter();
@@ -30,22 +30,33 @@ fn load_files(disk: &MemoryDisk, prefix: &str) -> Option<StoredData> {
 }
 
 /// Returns the end of the data directory on `disk`, unless it is empty or unreadable.
-pub(super) fn load_end_cursor(disk: &MemoryDisk) -> Option<Cursor> {
+pub(crate) fn load_end_cursor(disk: &MemoryDisk) -> Option<Cursor> {
     load_files(disk, "").map(|data| data.version.cursor())
+}
+
+/// Returns the prefix of each set of kept files on `disk`.
+pub(crate) fn list_kept_prefixes(disk: &MemoryDisk) -> Vec<String> {
+    let files = disk.get_file_sizes();
+    let names = files.iter().map(|(name, _)| name).filter(|name| name.starts_with(KEPT_FILE_PREFIX));
+    let mut prefixes =
+        Vec::from_iter(names.filter_map(|name| Some(name.split_inclusive('.').next()?.to_owned())));
+    prefixes.dedup();
+    prefixes
+}
+
+/// Returns the end of each set of kept files on `disk` whose state can be read.
+pub(crate) fn list_kept_cursors(disk: &MemoryDisk) -> Vec<Cursor> {
+    let kept = list_kept_prefixes(disk).into_iter().filter_map(|prefix| load_files(disk, &prefix));
+    kept.map(|data| data.version.cursor()).collect()
 }
 
 /// Returns whether a set of kept files on `disk` can be read through `expected`.
 pub(super) fn has_kept_files(disk: &MemoryDisk, expected: Cursor) -> bool {
-    let files = disk.get_file_sizes();
-    let names = files.iter().map(|(name, _)| name).filter(|name| name.starts_with(KEPT_FILE_PREFIX));
-    let mut prefixes = Vec::from_iter(names.filter_map(|name| name.split_inclusive('.').next()));
-    prefixes.dedup();
-    let mut kept = prefixes.into_iter().filter_map(|prefix| load_files(disk, prefix));
-    kept.any(|data| data.version.cursor() == expected)
+    list_kept_cursors(disk).contains(&expected)
 }
 
 /// The records on a node's disk.
-pub(super) struct HeldRecords {
+pub(crate) struct HeldRecords {
     /// The last one that the node had noted as committed, with the epoch in which its log ends.
     pub committed: Cursor,
     /// Any batch of its log may be acknowledged, also later.
@@ -99,6 +110,10 @@ impl Checker {
         };
         let kept = load_files(disk, &format!("{prefix}."));
         let kept = kept.unwrap_or_else(|| panic!("the files of {report:?} cannot be read"));
+        // The node counted in its memory, which had entries that a damaged log's files lack.
+        if kept.log_error.is_some() {
+            return;
+        }
         let (kept_epoch, kept_count) = (kept.version.epoch(), kept.version.seq().0);
         let is_consistent = |&epoch: &Epoch| {
             let shared_count = self.count_shared_records(kept_epoch, epoch).1 as u64;

@@ -33,6 +33,10 @@ use curlew_types::{Cursor, Epoch, LogIndex, Seq, Term};
 
 use self::calls::CallTable;
 pub(crate) use self::calls::{CallIndex, ReadFloor};
+#[cfg(test)]
+pub(crate) use self::directories::{
+    HeldRecords, copy_files, list_kept_cursors, list_kept_prefixes, load_end_cursor,
+};
 pub(crate) use self::epochs::EpochSource;
 use self::epochs::{EpochRecord, measure_common_prefix};
 use self::history::History;

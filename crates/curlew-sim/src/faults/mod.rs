@@ -84,6 +84,11 @@ impl FaultState {
         !self.damaged_since.is_empty()
     }
 
+    #[cfg(test)]
+    pub fn record_damage(&mut self, host: HostId, now: Duration) {
+        self.damaged_since.insert(host, now);
+    }
+
     pub fn is_damaged(&self, host: HostId) -> bool {
         self.damaged_since.contains_key(&host)
     }

@@ -10,6 +10,7 @@ mod call_behind_unique_index;
 mod cluster_power_loss;
 mod copy_of_sole_voter;
 mod credits_of_parked_calls;
+mod damage_in_recovery;
 mod deposed_leader_answers_admin;
 mod history_page_after_election;
 mod integrations;

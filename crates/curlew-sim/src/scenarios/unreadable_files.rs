@@ -22,7 +22,7 @@ fn run_with_short_logs(script: impl Fn(&mut World) + Send) {
 }
 
 /// Commits calls until every member has a checkpoint and has deleted its first segment.
-fn compact_logs(world: &mut World) {
+pub(super) fn compact_logs(world: &mut World) {
     let is_compacted = |world: &World, host: HostId| {
         let files = world.servers[host].disk.get_file_sizes();
         has_manifest(world, host) && !files.iter().any(|(name, _)| name == "wal-0000000000000001")

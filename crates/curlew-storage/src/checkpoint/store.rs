@@ -6,10 +6,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_types::LogIndex;
 use curlew_types::parallel::{RunParallel, map_in_parallel};
 use parking_lot::Mutex;
 
-use super::manifest::{Manifest, RangeInfo, compute_hash};
+use super::manifest::{KeyBounds, Manifest, RangeInfo, compute_hash};
 use super::range_file::{RangeEntries, append_entry, encode_file};
 use super::source::CheckpointSource;
 use crate::directory::Directory;
@@ -17,7 +18,8 @@ use crate::disk::Disk;
 use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
-use crate::superseded::link_superseded_files;
+use crate::superseded::{link_superseded_files, unlink_superseded_files};
+use crate::wal::SalvagedLog;
 
 const FILE_LOCK_COUNT: usize = 16;
 
@@ -230,8 +232,58 @@ impl CheckpointStore {
         result
     }
 
-    /// Durably keeps the log and the current checkpoint under other names, which no later change removes, and returns
-    /// their common prefix. `label` identifies the data: files that were kept under it earlier are replaced.
+    /// Checks that the device holds the current checkpoint intact, and the log from there through `last_index`.
+    pub fn verify_stored_data(&self, last_index: LogIndex, run_parallel: RunParallel) -> Result<()> {
+        let (directory, mut checkpoint_index) = (&self.files.directory, LogIndex(0));
+        if let Some(checkpoint) = self.get_current() {
+            checkpoint_index = checkpoint.get_manifest().index;
+            directory.0.evict_from_cache(&FileName::Manifest.to_string());
+            Manifest::decode_and_validate(&directory.open_file(FileName::Manifest)?.read_all()?)?;
+            let verify_range = |range: &RangeInfo| {
+                self.evict_from_cache(range);
+                self.read_range_file(range).map(drop)
+            };
+            let results = map_in_parallel(run_parallel, &checkpoint.get_manifest().ranges, verify_range);
+            results.into_iter().collect::<Result<()>>()?;
+        }
+        if checkpoint_index < last_index {
+            let log = SalvagedLog::read(Arc::clone(&directory.0), Some(checkpoint_index))?;
+            let end_index =
+                log.find_run(checkpoint_index).map_or(checkpoint_index, |run| run.get_last().index);
+            if end_index < last_index {
+                let detail = format!("its log is readable through entry {end_index}, expected {last_index}");
+                return Err(StorageError::damaged(FileName::Marker, detail));
+            }
+        }
+        Ok(())
+    }
+
+    /// Passes each intact range of `tree` to `visit`, whatever else is damaged. Without an intact manifest no file's
+    /// tree is known, so it passes every intact range file.
+    pub fn visit_intact_ranges(&self, tree: u32, mut visit: impl FnMut(RangeEntries)) -> Result<()> {
+        let directory = &self.files.directory;
+        let manifest = (directory.open_file(FileName::Manifest))
+            .and_then(|file| Manifest::decode_and_validate(&file.read_all()?));
+        for name in directory.list_files()?.complete {
+            let FileName::Range(hash) = name else { continue };
+            let is_in_tree = |range: &RangeInfo| (range.tree, range.file_hash) == (tree, hash);
+            if manifest.as_ref().map_or(true, |manifest| manifest.ranges.iter().any(is_in_tree))
+                && let Ok(file) = directory.open_file(name).and_then(|file| file.read_all())
+                && compute_hash(&file) == hash
+            {
+                visit(RangeEntries::decode(name, &file, KeyBounds { start: &[], end: None })?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the kept files whose label starts with `label_prefix`.
+    pub fn remove_superseded_files(&self, label_prefix: &str) -> Result<()> {
+        unlink_superseded_files(&self.files.directory, label_prefix)
+    }
+
+    /// Durably keeps the files of the log and the checkpoint, damaged ones too, under other names, which no later change
+    /// removes. Returns their common prefix, which holds `label`, and a number if an earlier set has that label.
     pub fn keep_superseded_files(&self, label: &str) -> Result<String> {
         let _guard = self.manifest_lock.lock();
         let checkpoint = self.get_current();

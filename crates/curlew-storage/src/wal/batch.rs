@@ -17,6 +17,13 @@ pub struct LogEntry {
     pub data: Bytes,
 }
 
+impl LogEntry {
+    /// Returns the entry's index and term.
+    pub fn get_position(&self) -> LogPosition {
+        LogPosition { index: self.index, term: self.term }
+    }
+}
+
 /// The index and term of an entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogPosition {
@@ -44,7 +51,7 @@ impl WalBatch {
     }
 
     pub(super) fn get_last_position(&self) -> Option<LogPosition> {
-        self.entries.last().map(|entry| LogPosition { index: entry.index, term: entry.term }).or(self.reset)
+        self.entries.last().map(LogEntry::get_position).or(self.reset)
     }
 }
 
@@ -62,6 +69,20 @@ pub struct WalContents {
     pub state: Option<Bytes>,
     /// The number of completed syncs. It is at least the last value that [`Wal::sync`] returned.
     pub sync_count: u64,
+}
+
+impl WalContents {
+    /// Returns the position of the last entry, or the base.
+    pub fn get_last(&self) -> LogPosition {
+        self.entries.last().map_or(self.base, LogEntry::get_position)
+    }
+
+    pub(super) fn get_position(&self, index: LogIndex) -> Option<LogPosition> {
+        match index.0.checked_sub(self.base.index.0)? {
+            0 => Some(self.base),
+            count => self.entries.get(usize::try_from(count - 1).ok()?).map(LogEntry::get_position),
+        }
+    }
 }
 
 /// What stays in memory of an entry's data.

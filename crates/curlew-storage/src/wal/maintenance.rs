@@ -1,5 +1,6 @@
 //! The slow work of the log, which another thread can do: preparing and retiring segments, and renewing the marker.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -44,6 +45,8 @@ pub(super) struct SharedLog {
     pub active_segment: AtomicU64,
     /// The segments below this one are no longer needed.
     pub first_needed_segment: AtomicU64,
+    /// No retired segment with an entry after this one is removed, because no checkpoint covers that.
+    pub covered_index: AtomicU64,
     has_sync_failed: AtomicBool,
 }
 
@@ -89,6 +92,7 @@ impl SharedLog {
             last_segment: anchor.last_segment.into(),
             active_segment: active_segment.into(),
             first_needed_segment: anchor.first_segment.into(),
+            covered_index: u64::MAX.into(),
             has_sync_failed: false.into(),
         }
     }
@@ -142,17 +146,23 @@ impl SharedLog {
         })
     }
 
-    /// A crash before the rename is durable loses the segment, and with it the earlier retired ones.
+    /// After a crash before the rename is durable, the next start lists the segment again.
     fn retire_segment(&self, number: u64) -> Result<()> {
         let (names_guard, name) = (self.names_lock.lock(), FileName::Segment(number));
         let span = self.spans.lock().get_live(number);
-        if let Some(span) = span.filter(|span| !span.is_empty() && self.has_reader.load(SeqCst))
-            // A full disk may refuse the new name.
-            && self.directory.0.rename_file(&name.to_string(), &span.get_retired_name().to_string()).is_ok()
-        {
-            self.spans.lock().mark_retired(span);
-            drop(names_guard);
-            return self.directory.sync();
+        if let Some(span) = span.filter(|span| !span.is_empty() && self.has_reader.load(SeqCst)) {
+            let result =
+                self.directory.0.rename_file(&name.to_string(), &span.get_retired_name().to_string());
+            match result.map_err(|error| (error.kind(), StorageError::from_io(name, error))) {
+                Ok(()) => {
+                    self.spans.lock().mark_retired(span);
+                    drop(names_guard);
+                    return self.directory.sync();
+                }
+                // A full disk may refuse the new name.
+                Err((ErrorKind::NotFound, _) | (_, StorageError::DiskFull { .. })) => {}
+                Err((_, error)) => return Err(error),
+            }
         }
         self.spans.lock().remove_file(name);
         self.directory.remove_file(name)
@@ -194,7 +204,11 @@ impl SharedLog {
     pub fn adopt_files(&self) -> Result<()> {
         self.run_step(|anchor| {
             for number in anchor.first_segment..=anchor.last_segment {
-                let file = self.directory.open_file(FileName::Segment(number))?;
+                let file = match self.directory.open_file(FileName::Segment(number)) {
+                    // The start has skipped it.
+                    Err(StorageError::Damaged(damage)) if !damage.is_unreadable => continue,
+                    result => result?,
+                };
                 segment::write_identity(&file)?;
                 file.sync()?;
             }

@@ -9,6 +9,7 @@ mod maintenance;
 mod marker;
 mod reader;
 mod recovery;
+mod salvage;
 mod segment;
 mod spans;
 mod tail;
@@ -16,7 +17,6 @@ mod tail;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use bytes::Bytes;
 use curlew_types::LogIndex;
 
 pub use self::batch::{DataSummary, LogEntry, LogPosition, WalBatch, WalContents};
@@ -25,6 +25,7 @@ use self::maintenance::SharedLog;
 pub use self::maintenance::WalMaintenance;
 use self::marker::Marker;
 pub use self::reader::WalReader;
+pub use self::salvage::SalvagedLog;
 use self::segment::{ActiveSegment, FIRST_FRAME_OFFSET, SegmentHeader, encode_frame};
 pub use self::spans::SegmentSpan;
 use self::spans::Spans;
@@ -51,8 +52,8 @@ pub enum WalRecovery {
     Damaged {
         /// The first damage that was found.
         reason: Damage,
-        /// The last readable state. It may be older than the last synced one.
-        state: Option<Bytes>,
+        /// What is intact, with the entries that continue the checkpoint.
+        salvaged: SalvagedLog,
     },
 }
 
@@ -68,6 +69,8 @@ pub struct Wal {
     frame: Vec<u8>,
     /// See [`Wal::end_segment`].
     must_end_segment: bool,
+    /// See [`Wal::get_skipped_damage`].
+    skipped_damage: Option<Damage>,
 }
 
 impl Wal {
@@ -78,14 +81,22 @@ impl Wal {
         Self::open_with_limit(disk, config, LoadLimit::NONE)
     }
 
-    /// Like [`Wal::open`], but never holds more of the log than `limit` and one segment in memory.
+    /// Like [`Wal::open`], but never holds more of the log than `limit` and one segment in memory, unless it is
+    /// damaged. It skips damaged segments that the checkpoint covers, and loads retired ones that it does not cover.
     pub fn open_with_limit(disk: Arc<dyn Disk>, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
         check_directory(&*disk)?;
         let directory = Directory(disk);
         match recovery::recover_log(&directory, config, limit) {
             Ok(None) => Ok(WalRecovery::Empty),
-            Ok(Some(log)) => {
-                let wal = Self::new(log.shared, Some(log.active), log.tail, log.base_index);
+            Ok(Some(mut log)) => {
+                let mut wal = Self::new(log.shared, Some(log.active), log.tail, log.base_index);
+                wal.skipped_damage = log.skipped_damage;
+                let mut reader = WalReader::new(Arc::clone(&wal.shared));
+                if limit.checkpoint_index < log.contents.base.index
+                    && recovery::prepend_retired_entries(&mut reader, &mut log.contents, limit)?
+                {
+                    wal.shared.covered_index.store(limit.checkpoint_index.0, SeqCst);
+                }
                 Ok(if log.is_copy {
                     WalRecovery::Copied(wal, log.contents)
                 } else {
@@ -93,7 +104,8 @@ impl Wal {
                 })
             }
             Err(StorageError::Damaged(reason)) => {
-                Ok(WalRecovery::Damaged { reason, state: recovery::salvage_state(&directory)? })
+                let salvaged = SalvagedLog::read(directory.0, Some(limit.checkpoint_index))?;
+                Ok(WalRecovery::Damaged { reason, salvaged })
             }
             Err(error) => Err(error),
         }
@@ -128,7 +140,14 @@ impl Wal {
             pending_batches: Vec::new(),
             frame: Vec::new(),
             must_end_segment: false,
+            skipped_damage: None,
         }
+    }
+
+    /// Returns the damage among the covered segments that the start has skipped, until an entry is appended. Until then
+    /// nothing is compacted, because a node that is in no serving epoch may hold the only copy of their intact records.
+    pub fn get_skipped_damage(&self) -> Option<&Damage> {
+        self.skipped_damage.as_ref()
     }
 
     /// Adds `batch` to the group that the next [`Wal::sync`] writes. It does no I/O, so the caller
@@ -145,6 +164,7 @@ impl Wal {
             let first_index = batch.entries[0].index;
             panic!("entries from index {first_index} do not continue the log ({base_index}, {last_index}]")
         });
+        self.skipped_damage.take_if(|_| !batch.entries.is_empty());
         self.pending_batches.push(batch.clone());
     }
 
@@ -221,6 +241,10 @@ impl Wal {
 
     /// Like [`Wal::compact`], but leaves the I/O to [`WalMaintenance::run`].
     pub fn schedule_compaction(&mut self, through: LogIndex) {
+        self.shared.covered_index.fetch_max(through.0, SeqCst);
+        if self.skipped_damage.is_some() {
+            return;
+        }
         // A pending batch may still replace a durable entry that a segment names as its base.
         let first_entries = self.pending_batches.iter().filter_map(|batch| batch.entries.first());
         let through = first_entries.map(|entry| LogIndex(entry.index.0 - 1)).fold(through, LogIndex::min);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use curlew_types::LogIndex;
 
@@ -46,6 +47,11 @@ impl WalReader {
         spans.split_at_last_gap().1.iter().filter(|span| !span.is_empty()).copied().collect()
     }
 
+    /// Returns whether a gap separates some segments from those of [`Self::list_segments`].
+    pub fn has_gap(&self) -> bool {
+        !self.shared.spans.lock().split_at_last_gap().0.is_empty()
+    }
+
     /// Returns consecutive durable entries from `first_index`, up to about `max_bytes` or the end of their segment. It
     /// returns none if the log lacks that entry. An entry that is not committed may be replaced at any time.
     pub fn read_entries(&mut self, first_index: LogIndex, max_bytes: usize) -> Result<Vec<LogEntry>> {
@@ -75,6 +81,7 @@ impl WalReader {
 
     /// Removes the retired segments that hold no entry after `through`, and those before a gap in the log.
     pub fn remove_retired_segments(&mut self, through: LogIndex) -> Result<()> {
+        let through = through.min(LogIndex(self.shared.covered_index.load(SeqCst)));
         let mut spans = self.shared.spans.lock();
         let (disconnected, connected) = spans.split_at_last_gap();
         let obsolete =

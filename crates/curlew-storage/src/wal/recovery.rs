@@ -10,13 +10,16 @@ use super::batch::{DataSummary, LogEntry, LogPosition, WalBatch, WalContents};
 use super::config::{LoadLimit, WalConfig};
 use super::maintenance::SharedLog;
 use super::marker::{Anchor, Marker};
+use super::reader::WalReader;
 use super::segment::{self, ActiveSegment, FIRST_FRAME_OFFSET, Frame, SegmentHeader};
 use super::spans::Spans;
 use super::tail::{IndexRange, LogTail};
 use crate::directory::{Directory, File};
 use crate::envelope::Enveloped;
-use crate::error::{Result, StorageError};
+use crate::error::{Damage, Result, StorageError};
 use crate::file_name::FileName;
+
+const RETIRED_READ_BYTES: usize = 4 << 20;
 
 /// A log that is whole and durable.
 pub(super) struct RecoveredLog {
@@ -27,6 +30,8 @@ pub(super) struct RecoveredLog {
     pub contents: WalContents,
     /// Whether its files are copies.
     pub is_copy: bool,
+    /// See [`Wal::get_skipped_damage`](super::Wal::get_skipped_damage).
+    pub skipped_damage: Option<Damage>,
 }
 
 /// Returns `None` if nothing was ever synced.
@@ -39,15 +44,10 @@ pub(super) fn recover_log(
     if directory.list_files()?.complete.iter().all(|name| matches!(name, FileName::Range(_))) {
         return Ok(None);
     }
-    let (marker, anchor, noted_sync_count) = Marker::open(directory)?;
-    let spans = Spans::from_retired_files(&directory.list_files()?.complete);
-    let mut replay =
-        Replay { spans, is_copy: marker.file.get_identity()? != anchor.identity, ..Replay::default() };
-    for number in anchor.first_segment..=anchor.last_segment {
-        replay.replay_segment(directory, &anchor, number)?;
-        replay.evict_entries(limit);
-    }
+    let (marker, mut anchor, noted_sync_count) = Marker::open(directory)?;
+    let (replay, skipped_damage) = replay_log(directory, &mut anchor, limit)?;
     let Replay { tail, spans, base, mut entries, mut evicted, is_copy, mut open_segments, .. } = replay;
+    let is_copy = is_copy || marker.file.get_identity()? != anchor.identity;
     if tail.sync_count < noted_sync_count || (tail.sync_count == 0 && anchor.first_segment > 1) {
         let name = open_segments.first().map_or(FileName::Marker, |segment| segment.file.name);
         let detail = format!("the log ends at sync {}, but later syncs had completed", tail.sync_count);
@@ -84,14 +84,93 @@ pub(super) fn recover_log(
     evicted.drain(..covered_count);
     let last_freed = entries.drain(..covered_count).next_back();
     let contents = WalContents {
-        base: last_freed.map_or(base, |entry| LogPosition { index: entry.index, term: entry.term }),
+        base: last_freed.map_or(base, |entry| entry.get_position()),
         entries,
         evicted,
         state: tail.end.state.clone(),
         sync_count: tail.sync_count,
     };
     let shared = SharedLog::new(directory.clone(), config, marker, anchor, header.number, spans);
-    Ok(Some(RecoveredLog { shared, active, tail, base_index: base.index, contents, is_copy }))
+    Ok(Some(RecoveredLog { shared, active, tail, base_index: base.index, contents, is_copy, skipped_damage }))
+}
+
+/// Replays the longest suffix of the segments that is whole, and returns the damage that precedes it. That suffix must
+/// hold every entry after the checkpoint.
+///
+/// A crash can leave segments that `anchor` no longer lists, and that were not yet retired. It lists those again.
+fn replay_log(
+    directory: &Directory,
+    anchor: &mut Anchor,
+    limit: LoadLimit,
+) -> Result<(Replay, Option<Damage>)> {
+    let names = directory.list_files()?.complete;
+    let is_stored = |number: &u64| names.binary_search(&FileName::Segment(*number)).is_ok();
+    let mut first_segment =
+        (1..anchor.first_segment).rev().take_while(is_stored).last().unwrap_or(anchor.first_segment);
+    let mut skipped_damage = None;
+    'replay: loop {
+        let mut replay = Replay { spans: Spans::from_retired_files(&names), ..Replay::default() };
+        for number in first_segment..=anchor.last_segment {
+            match replay.replay_segment(directory, &Anchor { first_segment, ..*anchor }, number) {
+                Ok(()) => replay.evict_entries(limit),
+                Err(StorageError::Damaged(damage)) if !damage.is_unreadable => {
+                    // A segment whose first frame does not follow its predecessor's last may be intact.
+                    let next_segment = number.max(first_segment.saturating_add(1));
+                    if first_segment < anchor.first_segment {
+                        first_segment = next_segment.min(anchor.first_segment);
+                    } else if limit.checkpoint_index.0 > 0 && first_segment < anchor.last_segment {
+                        skipped_damage.get_or_insert(damage);
+                        first_segment = next_segment;
+                    } else {
+                        return Err(skipped_damage.unwrap_or(damage).into());
+                    }
+                    continue 'replay;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let is_complete = replay.tail.sync_count > 0 && replay.base.index <= limit.checkpoint_index;
+        if let Some(damage) = skipped_damage.take_if(|_| !is_complete) {
+            return Err(damage.into());
+        }
+        anchor.first_segment = anchor.first_segment.min(first_segment);
+        return Ok((replay, skipped_damage));
+    }
+}
+
+/// Extends `contents` back to the checkpoint with the entries of the retired segments, and returns whether it did. A
+/// later checkpoint, which has been lost, covered them.
+pub(super) fn prepend_retired_entries(
+    reader: &mut WalReader,
+    contents: &mut WalContents,
+    limit: LoadLimit,
+) -> Result<bool> {
+    let (mut base, mut entries, mut evicted) = (LogPosition::default(), Vec::<LogEntry>::new(), Vec::new());
+    let mut next_index = limit.checkpoint_index.max(LogIndex(1));
+    while next_index <= contents.base.index {
+        let page = match reader.read_entries(next_index, RETIRED_READ_BYTES) {
+            Err(StorageError::Damaged(_)) => Vec::new(),
+            result => result?,
+        };
+        let Some(index) = page.last().and_then(|last| last.index.0.checked_add(1)) else { return Ok(false) };
+        next_index = LogIndex(index);
+        for mut entry in page {
+            if entry.index == limit.checkpoint_index {
+                base = entry.get_position();
+                continue;
+            } else if limit.memory_bytes < u64::MAX {
+                evicted.push(evict_entry(&mut entry, limit));
+            }
+            entries.push(entry);
+        }
+    }
+    if entries.last().map(LogEntry::get_position) != Some(contents.base) {
+        return Ok(false);
+    }
+    contents.base = base;
+    contents.entries.splice(..0, entries);
+    contents.evicted.splice(..0, evicted);
+    Ok(true)
 }
 
 /// Durably removes the log's temporary files, and the live segments that `anchor` does not list. Without an anchor, it
@@ -235,12 +314,17 @@ impl Replay {
             && self.data_bytes - entry.data.len() as u64 >= limit.memory_bytes
         {
             self.data_bytes -= entry.data.len() as u64;
-            self.evicted.push(DataSummary::compute(&entry.data));
-            if entry.kind == limit.data_kind || entry.index <= limit.checkpoint_index {
-                entry.data = Bytes::new();
-            }
+            self.evicted.push(evict_entry(entry, limit));
         }
     }
+}
+
+fn evict_entry(entry: &mut LogEntry, limit: LoadLimit) -> DataSummary {
+    let summary = DataSummary::compute(&entry.data);
+    if entry.kind == limit.data_kind || entry.index <= limit.checkpoint_index {
+        entry.data = Bytes::new();
+    }
+    summary
 }
 
 fn count_data_bytes(entries: &[LogEntry]) -> u64 {
@@ -253,30 +337,4 @@ enum FrameOutcome {
     Torn,
     /// The payload is readable, but does not continue the log.
     Inconsistent,
-}
-
-/// Returns the last state in any readable frame.
-pub(super) fn salvage_state(directory: &Directory) -> Result<Option<Bytes>> {
-    let marker_log_id = Marker::open(directory).ok().map(|(_, anchor, _)| anchor.log_id);
-    for name in directory.list_files()?.complete.into_iter().rev() {
-        let FileName::Segment(number) = name else { continue };
-        let bytes = match directory.open_file(name).and_then(|file| file.read_all()) {
-            Err(StorageError::Damaged(_)) => continue,
-            result => result?,
-        };
-        let header_log_id = match SegmentHeader::decode(name, &bytes) {
-            Err(StorageError::Damaged(_)) => None,
-            result => Some(result?.log_id),
-        };
-        let Some(log_id) = marker_log_id.or(header_log_id) else { continue };
-        let header = SegmentHeader { log_id, number, size_bytes: bytes.len() as u64 };
-        let states = header.scan_frames(&bytes).filter_map(|frame| {
-            let (start, batches) = frame.decode()?;
-            batches.into_iter().rev().find_map(|batch| batch.state).or_else(|| start?.state)
-        });
-        if let Some(state) = states.last() {
-            return Ok(Some(state));
-        }
-    }
-    Ok(None)
 }

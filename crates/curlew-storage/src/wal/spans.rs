@@ -1,7 +1,7 @@
 //! Tracks which file holds each durable entry, in a few bytes for each segment.
 //!
 //! A segment is *live* while the marker lists it. Compaction *retires* it: the file gets a name that states its entries,
-//! and no start reads it again.
+//! and only a start without a checkpoint that covers it reads it again.
 
 use std::collections::VecDeque;
 

@@ -10,3 +10,4 @@ mod transfer;
 mod wal_crash;
 mod wal_damage;
 mod wal_reader;
+mod wal_salvage;

@@ -125,7 +125,7 @@ fn a_later_frame_proves_damage_without_a_noted_sync_count() {
             });
         }
         assert!(
-            matches!(open_wal(&disk), WalRecovery::Damaged { state: Some(state), .. } if state == "last state")
+            matches!(open_wal(&disk), WalRecovery::Damaged { salvaged, .. } if salvaged.state == Some("last state".into()))
         );
     }
 }
@@ -134,14 +134,14 @@ fn a_later_frame_proves_damage_without_a_noted_sync_count() {
 fn the_state_is_salvaged_without_the_marker() {
     let (disk, _, model) = write_log(1);
     disk.delete_file(MARKER);
-    let WalRecovery::Damaged { reason, state } = open_wal(&disk) else { panic!("the log is not damaged") };
-    assert_eq!((reason.file_name.as_str(), state), (MARKER, model.contents.state));
+    let WalRecovery::Damaged { reason, salvaged } = open_wal(&disk) else { panic!("the log is not damaged") };
+    assert_eq!((reason.file_name.as_str(), salvaged.state), (MARKER, model.contents.state));
 }
 
 #[test]
 fn a_checkpoint_without_a_log_is_damage() {
     let (disk, _) = create_store(1, &Trees::default());
-    assert!(matches!(open_wal(&disk), WalRecovery::Damaged { state: None, .. }));
+    assert!(matches!(open_wal(&disk), WalRecovery::Damaged { salvaged, .. } if salvaged.state.is_none()));
 }
 
 #[test]

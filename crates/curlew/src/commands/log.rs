@@ -9,7 +9,7 @@ use curlew_replica::LogQuery;
 use curlew_types::{Cursor, Seq};
 
 use crate::connection::{ConnectionOptions, MINTED_TOKEN_TTL};
-use crate::data_directory::load_data_directory;
+use crate::data_directory::DirectoryLog;
 use crate::output::write_result;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -42,11 +42,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     }
     .with_tables(options.tables);
     if let Some(path) = &options.data_dir {
-        let mut data = load_data_directory(path)?;
+        let mut log = DirectoryLog::load(path)?;
         while let (Some(_), AdminRequest::ReadLog { from, tables, .. }) =
             (reader.get_delay(), reader.create_request())
         {
-            write_result(reader.accept_page(data.read_log_page(&LogQuery { from, tables })?)?.as_bytes())?;
+            write_result(reader.accept_page(log.read_page(&LogQuery { from, tables })?)?.as_bytes())?;
         }
         return Ok(());
     }

@@ -11,6 +11,8 @@ use serde_json::json;
 use crate::backups::take_backup;
 use crate::support::*;
 
+const FIRST_SEGMENT: &str = "wal-0000000000000001";
+
 fn create_command(arguments: &[&str], path: &Path) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments).arg("--data-dir").arg(path);
@@ -77,12 +79,54 @@ fn a_damaged_directory_gives_what_is_readable_and_says_what_is_not() {
 
     fs::remove_file(directory.join("wal-marker")).unwrap();
     let (is_successful, row_count, notices) = export_jobs();
+    assert_eq!((is_successful, row_count), (true, 2), "{notices}");
+    assert_contains(notices, "wal-marker is damaged");
+
+    fs::remove_file(directory.join(FIRST_SEGMENT)).unwrap();
+    let (is_successful, row_count, notices) = export_jobs();
     assert_eq!((is_successful, row_count), (false, 0), "{notices}");
 
     fs::write(&manifest_path, manifest).unwrap();
     let (is_successful, row_count, notices) = export_jobs();
     assert_eq!((is_successful, row_count), (true, 1));
-    assert_contains(notices, "warning: only the checkpoint");
+    assert_contains(notices, "warning: only the state at seq");
+}
+
+#[test]
+fn records_after_a_gap_in_the_log_are_shown_beside_a_damaged_checkpoint() {
+    let (mut cluster, admin) = start_cluster(1);
+    let directory = cluster.data_directory(0);
+    take_backup(&cluster);
+    let segment_path = directory.join(FIRST_SEGMENT);
+    let covered_bytes = fs::read(&segment_path).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
+    (0..5).for_each(|_| drop(admin.call("createJob", json!({ "zone": 2 }))));
+    let arguments = ["log", "--table", "jobs"];
+    let expected = cluster.run_admin_command(arguments).unwrap();
+    assert_eq!(expected.lines().count(), 5);
+    cluster.nodes_mut()[0].kill().unwrap();
+    // The deploy's record is among the destroyed ones.
+    let mut segment = fs::read(&segment_path).unwrap();
+    segment[..covered_bytes].fill(0);
+    fs::write(&segment_path, segment).unwrap();
+
+    let mut errors = Vec::new();
+    let is_checkpoint_file =
+        |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("checkpoint-");
+    for (path, (.., contents)) in
+        read_files(&directory).into_iter().filter(|(path, _)| is_checkpoint_file(path))
+    {
+        fs::write(&path, &contents[1..]).unwrap();
+        let output = create_command(&arguments, &directory).output().unwrap();
+        let [lines, notices] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() {
+            assert_eq!(lines.trim_end(), expected);
+            assert_contains(notices, "warning: only the intact records");
+        } else {
+            errors.push(notices);
+        }
+        fs::write(&path, contents).unwrap();
+    }
+    assert_eq!(errors.len(), 1, "only the file with the tables' schemas is needed: {errors:?}");
 }
 
 #[test]
