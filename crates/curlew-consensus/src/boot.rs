@@ -138,6 +138,7 @@ fn create_node(config: Config, now: Duration) -> Node {
         seal,
         paths,
         candidacy,
+        tail_requests: Default::default(),
         unconfirmed_cluster_reason: None,
     }
 }

@@ -199,6 +199,7 @@ impl Consensus {
             &entries,
             has_failed && first_index > log.get_base().index,
         );
+        tail_fetch::finish_read(&mut self.node, first_index, &entries);
         self.needs_flush = true;
     }
 

@@ -101,7 +101,7 @@ fn handle_heartbeat(node: &mut Node, heartbeat: Heartbeat) {
 }
 
 /// Returns whether this node lacks the entry at `position`, and asks for a checkpoint if the leader has compacted it.
-fn update_checkpoint_need(
+pub(crate) fn update_checkpoint_need(
     Node { group, applier, writes, .. }: &mut Node,
     position: FollowerPosition,
 ) -> bool {

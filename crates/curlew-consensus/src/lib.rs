@@ -44,6 +44,7 @@ mod sealing;
 mod stalls;
 mod status;
 mod tail_fetch;
+mod tail_requests;
 mod trust;
 mod voting;
 mod writes;

@@ -237,14 +237,14 @@ pub(crate) enum GroupMessage {
         sequence: u64,
         index: u64,
     },
-    /// Asks a voter for its uncommitted entries after this index.
+    /// Asks a voter for its entries after this index. 0 stands for its commit index.
     TailRequest {
         after_index: u64,
     },
     Tail(LogTail),
 }
 
-/// A part of the uncommitted entries of a log that ends at `last`.
+/// A part of a log that ends at `last`. If the requested entries are compacted, it has none, and `previous` is the log's base.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct LogTail {
     pub previous: Fingerprint,

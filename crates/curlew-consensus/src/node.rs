@@ -20,6 +20,7 @@ use crate::paths::Paths;
 use crate::peers::Reports;
 use crate::reads::{Freshness, Reads};
 use crate::seal::SealState;
+use crate::tail_requests::TailRequests;
 use crate::trust::{Damage, Trust};
 use crate::writes::{StoredState, Writes};
 
@@ -34,6 +35,7 @@ pub(crate) struct Node {
     pub reads: Reads,
     pub applier: Applier,
     pub trust: Trust,
+    pub tail_requests: TailRequests,
     pub seal: SealState,
     pub paths: Paths,
     pub candidacy: Candidacy,

@@ -133,8 +133,15 @@ impl Trust {
 
     /// Returns whether a request for the newest log's tail is due.
     pub fn poll_tail_request(&mut self, run_time: Duration) -> bool {
-        let due_at = self.tail_request_at.as_mut().filter(|at| run_time >= **at);
-        due_at.map(|at| *at = run_time + TAIL_REQUEST_INTERVAL).is_some()
+        let is_due = self.tail_request_at.is_some_and(|at| run_time >= at);
+        if is_due {
+            self.postpone_tail_request(run_time);
+        }
+        is_due
+    }
+
+    pub fn postpone_tail_request(&mut self, run_time: Duration) {
+        self.tail_request_at = self.tail_request_at.map(|_| run_time + TAIL_REQUEST_INTERVAL);
     }
 
     pub fn observe_leader(&mut self, group: &RaftGroup) {

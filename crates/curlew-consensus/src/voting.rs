@@ -22,12 +22,11 @@ pub(crate) fn find_later_commit(node: &Node, last: LogPosition) -> Option<&NodeN
     Some(reports.find(|(_, report)| !report.is_forked && report.history == node.get_own_history())?.0)
 }
 
-/// Returns the end of the newest log among the other voters that answer, and that voter.
-pub(crate) fn find_newest_voter(node: &Node) -> Option<(LogPosition, RaftId)> {
+/// Lists the other voters that answer, each with the end of its log.
+pub(crate) fn list_voter_logs(node: &Node) -> impl Iterator<Item = (LogPosition, RaftId)> {
     (node.context.peers.get_recent_reports())
         .filter(|(_, report)| report.is_participating() && node.group.get_membership().is_voter(report.id))
         .map(|(_, report)| (report.log_end.1, report.id))
-        .max()
 }
 
 /// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old, it
@@ -35,7 +34,7 @@ pub(crate) fn find_newest_voter(node: &Node) -> Option<(LogPosition, RaftId)> {
 /// win without a rollback. Holders may not know of a commit, so at first it goes by the voters' whole logs too.
 fn may_support_log(node: &Node, last: LogPosition) -> bool {
     find_later_commit(node, last).is_none()
-        && !(node.trust.is_unconfirmed() && find_newest_voter(node).is_some_and(|(newest, _)| newest > last))
+        && !(node.trust.is_unconfirmed() && list_voter_logs(node).any(|(other, _)| other > last))
 }
 
 pub(crate) fn may_campaign(node: &Node) -> bool {

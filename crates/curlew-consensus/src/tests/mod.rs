@@ -10,6 +10,7 @@ mod handovers;
 mod histories;
 mod interrupted_recoveries;
 mod layers;
+mod leaderless_catch_up;
 mod node;
 mod operator;
 mod placement;

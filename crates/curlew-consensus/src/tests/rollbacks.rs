@@ -2,11 +2,12 @@
 
 use curlew_types::LogIndex;
 
-use super::cluster::{Cluster, milliseconds, seconds};
+use super::cluster::{Cluster, Route, milliseconds, seconds};
 use super::disk_faults::{get_reason, start_cluster, wipe};
 use super::histories::grow_from_one_node;
 use super::node::Image;
 use super::operator::{readmit_member, run_recovery};
+use crate::message::GroupMessage;
 
 const CONTRADICTION: &str = "its log contradicts the cluster's";
 
@@ -46,6 +47,7 @@ fn old_disk_never_elects_a_log_behind_a_commit_that_a_holder_with_a_stalled_disk
     cluster.commit(5);
     cluster.run_for(milliseconds(100));
     cluster.commit(1);
+    let committed_index = cluster.get_committed_index();
     cluster.kill(old);
     cluster.restart(holder);
     // It would otherwise expose the old disk.
@@ -55,8 +57,18 @@ fn old_disk_never_elects_a_log_behind_a_commit_that_a_holder_with_a_stalled_disk
     cluster.nodes[holder].sync_latency = seconds(40);
     roll_back(&mut cluster, old, &image);
     cluster.restart(behind);
+    // No copy of the holder's entries arrives at first.
+    cluster.filter = Box::new(|_, _, message| match message {
+        Some(GroupMessage::Tail(_)) => Route::Drop,
+        _ => Route::Deliver,
+    });
     assert!(!cluster.run_until(seconds(30), |cluster| cluster.find_leader().is_some()));
     assert!(get_reason(&cluster, old).contains(&format!("n{holder} reports as committed")));
+    cluster.heal();
+    // The cluster compares each node's entries with those that committed.
+    assert!(cluster.run_until(seconds(8), |cluster| cluster.find_leader().is_some()));
+    cluster.commit(1);
+    assert!(cluster.get_process(cluster.get_leader()).state.applied.index >= committed_index);
     cluster.nodes[holder].sync_latency = milliseconds(1);
     cluster.wait_until_converged();
 }
