@@ -30,6 +30,7 @@ spec:
           {{- include "curlew.serverFields" . | nindent 10 }}
           args:
             - gateway
+            - --state-dir=/var/lib/curlew
             - --nodes={{ include "curlew.formatNodes" (list . (printf "%%[2]s:%d" (int .Values.ports.peer))) }}
             {{- include "curlew.serverArgs" . | nindent 12 }}
             {{- range .Values.gateways.extraArgs }}
@@ -39,7 +40,9 @@ spec:
             - { name: client, containerPort: {{ .Values.ports.client }} }
           resources: {{ toJson .Values.gateways.resources }}
           volumeMounts: {{- include "curlew.secretMounts" . | nindent 12 }}
+            - { name: state, mountPath: /var/lib/curlew }
       volumes: {{- include "curlew.secretVolumes" (list . "gateway-secret" "tls.crt" "tls.key") | nindent 8 }}
+        - { name: state, emptyDir: {} }
 ---
 {{ include "curlew.disruptionBudget" (list . "gateway") }}
 {{- end }}

@@ -201,6 +201,7 @@ impl LocalCluster {
         gateway.arguments =
             self.build_server_arguments("gateway", &gateway, [("--nodes", nodes.join(",").into())]);
         gateway.extra_arguments = extra_arguments;
+        gateway.environment.push(("CURLEW_STATE_DIR".into(), self.directory().join(gateway.name()).into()));
         gateway.tls_files = self.tls_files().cloned();
         gateway.start()?;
         self.gateways.push(gateway);

@@ -32,6 +32,14 @@ pub enum NodeError {
         /// What is wrong with it.
         reason: String,
     },
+    /// The file in which the gateway remembers a recovery, or its directory, is unreadable or malformed.
+    #[error("cannot read the gateway's stored epoch from {path}: {reason}")]
+    EpochFile {
+        /// The file or directory.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: io::Error,
+    },
     /// `--login-file` or `--jwks-url` cannot be used, for this reason.
     #[error("cannot use --login-file or --jwks-url: {0}")]
     KeySet(String),

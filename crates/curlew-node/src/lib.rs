@@ -10,6 +10,7 @@ pub mod disk;
 mod dispatcher;
 mod egress;
 mod environment_file;
+mod epoch_files;
 mod error;
 mod heap_reserve;
 mod jwks;
@@ -38,6 +39,7 @@ pub mod transport;
 mod workers;
 
 pub use connector::create_remote_connector;
+pub use epoch_files::find_user_state_directory;
 pub use error::NodeError;
 pub use logging::finish_logging;
 pub use options::{GatewayOptions, NodeOptions};

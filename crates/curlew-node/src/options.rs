@@ -94,6 +94,9 @@ pub struct GatewayOptions {
     /// The name in this gateway's status and in the nodes' logs.
     #[arg(long, env = "CURLEW_NAME", value_parser = parse_name, default_value = "gateway")]
     pub name: NodeName,
+    /// The directory in which the gateway remembers a recovery across restarts [default: $STATE_DIRECTORY, or curlew in $XDG_STATE_HOME].
+    #[arg(long, env = "CURLEW_STATE_DIR", value_name = "DIR")]
+    pub state_dir: Option<PathBuf>,
     /// The flags that it shares with an embedded gateway.
     #[command(flatten)]
     pub server: ServerOptions,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use curlew_gateway::core::SharedEpoch;
 use curlew_gateway::{Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology};
 use curlew_replica::{
     CommittedLog, Integrations, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
@@ -22,6 +23,7 @@ use crate::disk::FileDisk;
 use crate::dispatcher::{Dispatcher, ProcessEvent};
 use crate::egress::Egress;
 use crate::environment_file::EnvironmentFile;
+use crate::epoch_files::EpochFiles;
 use crate::error::NodeError;
 use crate::jwks::LoginServices;
 use crate::link_poller::LinkPoller;
@@ -112,9 +114,12 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         node_authority: None,
     };
     let gateway_bytes = options.read_memory_bytes().map(|bytes| bytes / EMBEDDED_GATEWAY_MEMORY_DIVISOR);
+    // A node starts on a damaged disk, in order to repair it.
+    let epoch_files = EpochFiles::open(&options.data_dir, "embedded");
     let gateway = start_gateway(
         &options.server,
         Topology::Embedded,
+        epoch_files.inspect_err(|error| tracing::error!("{error}")).ok(),
         gateway_bytes,
         tokens.clone(),
         connector,
@@ -166,9 +171,14 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     let connector = NodeConnector { local_node: None, transport_config, node_authority };
     let tokens = TokenVerifier::new(secret, authority);
     let gateway_bytes = read_memory_limit_bytes().map(|bytes| bytes / STANDALONE_GATEWAY_MEMORY_DIVISOR);
+    let epoch_files = match &options.state_dir {
+        Some(directory) => Some(EpochFiles::open(directory, &options.server.listen)?),
+        None => EpochFiles::open_default(&options.server.listen)?,
+    };
     let gateway = start_gateway(
         &options.server,
         Topology::Standalone(addresses),
+        epoch_files,
         gateway_bytes,
         tokens,
         connector,
@@ -200,6 +210,7 @@ fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {
 fn start_gateway(
     options: &ServerOptions,
     topology: Topology,
+    epoch_files: Option<EpochFiles>,
     memory_budget_bytes: Option<u64>,
     tokens: TokenVerifier,
     connector: NodeConnector,
@@ -219,6 +230,9 @@ fn start_gateway(
         zone: options.zone.clone(),
         slow_call_time: Duration::from_millis(options.slow_call_ms),
         allowed_origins: options.allow_origin.clone(),
+        shared_epoch: Arc::new(
+            epoch_files.map(|files| SharedEpoch::with_store(Box::new(files))).unwrap_or_default(),
+        ),
         allows_io_uring: !options.no_io_uring,
         ..config
     };

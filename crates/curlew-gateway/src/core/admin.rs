@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, SystemCode};
@@ -104,6 +105,14 @@ impl AdminLinks {
                 // After a pause of this process, the status can precede the timer that ends the link.
                 if now >= admin_link.heard_at + ADMIN_SILENCE_TIMEOUT {
                     let error = DisconnectReason::Unreachable.to_error();
+                    return self.finish_request(now, link, Err(error), outputs);
+                }
+                // Only a recovery may reach a node of an epoch that the gateway has left.
+                if admin_link.target != LinkTarget::Local
+                    && !matches!(request, LinkRequest::Admin { request: AdminRequest::Recover { .. }, .. })
+                    && let Some(reason) = upstream.explain_epoch_refusal(status)
+                {
+                    let error = CallError::system(SystemCode::Unavailable, reason);
                     return self.finish_request(now, link, Err(error), outputs);
                 }
                 // The request needs no node that serves, so the process may not know the cluster time.

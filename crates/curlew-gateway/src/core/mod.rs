@@ -83,7 +83,7 @@ pub(crate) use self::requests::REQUEST_OVERHEAD_BYTES;
 pub use self::schedule::WriteThread;
 use self::shard::ShardState;
 use self::statistics::{Counts, Sizes};
-pub use self::upstream::SharedEpoch;
+pub use self::upstream::{EpochStore, SharedEpoch};
 pub use self::watch_frames::WatchStreamRequest;
 pub use self::watches::WatchedQuery;
 use crate::GatewayConfig;

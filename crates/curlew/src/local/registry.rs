@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 /// Its last component is the version of the files' format.
-const REGISTRY_PATH: &str = "curlew/local-clusters/v1";
+const REGISTRY_PATH: &str = "local-clusters/v1";
 
 /// A running local cluster.
 #[derive(Serialize, Deserialize)]
@@ -25,10 +25,7 @@ pub struct Registration {
 }
 
 fn get_registry_directory() -> anyhow::Result<PathBuf> {
-    let state_directory = std::env::var_os("XDG_STATE_HOME")
-        .map(PathBuf::from)
-        .filter(|path| path.is_absolute())
-        .or_else(|| Some(std::env::home_dir()?.join(".local/state")));
+    let state_directory = curlew_node::find_user_state_directory();
     Ok(state_directory.context("neither XDG_STATE_HOME nor HOME is set")?.join(REGISTRY_PATH))
 }
 

@@ -228,8 +228,18 @@ fn a_standalone_gateway_follows_a_recovery_and_never_returns_to_the_retired_epoc
         cluster.wait_for_leader_among(&LOST)?;
         let new_client = cluster.connect_to_gateways(&[0]);
         let pending_query = tokio::spawn(new_client.query("getCount", encode_arguments(&json!({}))));
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        assert!(!pending_query.is_finished(), "the gateway served the retired epoch");
+        for should_restart in [false, true] {
+            if should_restart {
+                cluster.gateways_mut()[0].kill()?;
+                cluster.gateways_mut()[0].start()?;
+            }
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            assert!(!pending_query.is_finished(), "the gateway served the retired epoch");
+            let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_curlew"));
+            command.args(["verify", "--timeout=2s", "--url", &cluster.gateways()[0].url(), "--secret-file"]);
+            let output = command.arg(cluster.secret_file()).output()?;
+            assert!(!output.status.success(), "the gateway sent a command to the retired epoch: {output:?}");
+        }
         cluster.start_nodes(&SURVIVORS)?;
         assert_eq!(decode_payload(&pending_query.await?.result?), common_count);
         readmit_nodes(cluster, &LOST, common_count + 1)

@@ -9,12 +9,29 @@ use std::sync::{Arc, Mutex};
 use curlew_protocol::link::{LinkStatus, UnavailableReason};
 use curlew_types::{Epoch, Lineage};
 
+/// Keeps the recovered epochs that a gateway has followed across its restarts.
+pub trait EpochStore: std::fmt::Debug + Send + Sync {
+    /// Returns the epoch of the cluster with `cluster_id` that an earlier process stored.
+    fn get_initial_lineage(&self, cluster_id: u64) -> Option<&Lineage>;
+
+    /// Makes `lineage` durable. No shard serves its epoch before this returns.
+    fn store_lineage(&self, lineage: &Lineage);
+}
+
 /// The newest epoch that any shard of one gateway has followed.
 #[derive(Debug, Default)]
 pub struct SharedEpoch {
+    store: Option<Box<dyn EpochStore>>,
     lineage: Mutex<Option<Lineage>>,
     /// Counts the changes of `lineage`, so that a shard can check for one without the lock.
     revision: AtomicU64,
+}
+
+impl SharedEpoch {
+    /// Creates the value for a gateway that remembers its epoch in `store`.
+    pub fn with_store(store: Box<dyn EpochStore>) -> Self {
+        Self { store: Some(store), ..Self::default() }
+    }
 }
 
 pub(super) struct FollowedEpoch {
@@ -56,33 +73,39 @@ impl FollowedEpoch {
         self.lineage.as_ref()
     }
 
+    /// Returns why the node of `status` must not be used, if it lacks an epoch that the gateway has served.
+    pub fn explain_refusal(&self, status: &LinkStatus) -> Option<String> {
+        let stored =
+            self.shared.store.as_ref().and_then(|store| store.get_initial_lineage(status.lineage.cluster_id));
+        let served = self.lineage.iter().chain(stored).find(|served| lacks_epoch(&status.lineage, served))?;
+        Some(format!(
+            "the gateway has served epoch {}, which the epoch of {} has not retired",
+            served.epoch, status.node.name
+        ))
+    }
+
     /// Follows the epoch of `status`, which is from a node of the shard's cluster, or else marks that node as
     /// unavailable. Returns the epoch that the shard has left, if it has.
     pub fn review_status(&mut self, status: &mut LinkStatus) -> Option<Epoch> {
         // Only a node that serves is sure to be in an epoch that has formed.
-        if status.unavailable.is_some() {
+        if status.unavailable.is_some() || self.lineage.as_ref() == Some(&status.lineage) {
             return None;
         }
-        match &self.lineage {
-            Some(lineage) if *lineage == status.lineage => None,
-            Some(lineage @ Lineage { epoch, .. }) if lacks_epoch(&status.lineage, lineage) => {
-                status.unavailable = Some(UnavailableReason::NoMajority);
-                status.node.ready = false;
-                status.node.detail = Some(format!(
-                    "the gateway has served epoch {epoch}, which the epoch of {} has not retired",
-                    status.node.name
-                ));
-                None
-            }
-            _ => {
-                let mut newest = self.shared.lineage.lock().expect("no holder panics");
-                if newest.as_ref().is_none_or(|newest| !lacks_epoch(&status.lineage, newest)) {
-                    *newest = Some(status.lineage.clone());
-                    self.shared.revision.fetch_add(1, Ordering::Release);
-                }
-                drop(newest);
-                self.replace_lineage(status.lineage.clone())
-            }
+        if let Some(detail) = self.explain_refusal(status) {
+            status.unavailable = Some(UnavailableReason::NoMajority);
+            (status.node.ready, status.node.detail) = (false, Some(detail));
+            return None;
         }
+        let (lineage, mut newest) = (&status.lineage, self.shared.lineage.lock().expect("no holder panics"));
+        if newest.as_ref().is_none_or(|newest| newest != lineage && !lacks_epoch(lineage, newest)) {
+            // A cluster's first epoch excludes no other.
+            if let Some(store) = self.shared.store.as_ref().filter(|_| !lineage.retired_epochs.is_empty()) {
+                store.store_lineage(lineage);
+            }
+            *newest = Some(lineage.clone());
+            self.shared.revision.fetch_add(1, Ordering::Release);
+        }
+        drop(newest);
+        self.replace_lineage(lineage.clone())
     }
 }

@@ -33,7 +33,7 @@ use self::binding::{Affiliation, ClusterBinding};
 pub(crate) use self::changes::PathStatistics;
 use self::changes::{Cause, RELAYED_LABEL, Verdict};
 use self::epochs::FollowedEpoch;
-pub use self::epochs::SharedEpoch;
+pub use self::epochs::{EpochStore, SharedEpoch};
 use self::freshness::StreamFreshness;
 use self::health::HealthMonitor;
 use self::leader::LeaderRoute;
@@ -255,6 +255,11 @@ impl Upstream {
     /// Returns whether the node of `status` is of the shard's cluster, or of none.
     pub fn accepts_node(&self, status: &LinkStatus) -> bool {
         self.binding.accepts(status, self.standbys.iterate_answers(self.active.as_ref()))
+    }
+
+    /// Returns why the node of `status` must not be used, if it lacks an epoch that the gateway has served.
+    pub fn explain_epoch_refusal(&self, status: &LinkStatus) -> Option<String> {
+        self.followed_epoch.explain_refusal(status)
     }
 
     /// Returns why no node serves a standalone gateway.
