@@ -8,6 +8,7 @@ use curlew_types::{CallError, CallResult, Cursor, Epoch, ErrorOutcome, SystemCod
 use rand::Rng;
 
 use super::calls::{Answer, CallSource, HttpCallOptions};
+use super::connection::Phase;
 use super::output::{ConnectionId, DisconnectReason, Output};
 use super::output_pool::MAX_SMALL_MESSAGE_BYTES;
 use super::shard::ShardState;
@@ -113,7 +114,7 @@ fn send_reply_within_limits(
     is_query: bool,
 ) {
     let size_bytes = measure_result(&result);
-    if size_bytes > MAX_SMALL_MESSAGE_BYTES {
+    if size_bytes > MAX_SMALL_MESSAGE_BYTES && shard.connections[id].phase != Phase::Closing {
         if shard.connections[id].outbox.len() > MAX_UNREAD_REPLY_BYTES {
             return closing::disconnect(shard, id, DisconnectReason::SlowConsumer);
         }

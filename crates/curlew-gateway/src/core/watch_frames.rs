@@ -157,15 +157,16 @@ pub(super) fn queue_watch_frames(shard: &mut ShardState, id: ConnectionId) {
         encoding: connection.format.get_encoding(),
         is_admin: connection.identity.auth.is_admin(),
     };
-    let frames = shard.watches.take_frames(shard.now, id, recipient, |size_bytes| {
-        shard.output_pool.request_capacity(shard.now, id, connection.outbox.len(), size_bytes)
-    });
+    let has_capacity = |size_bytes| shard.output_pool.has_capacity(connection.outbox.len(), size_bytes);
+    let (frames, required_bytes) = shard.watches.take_frames(shard.now, id, recipient, has_capacity);
     // A watch that has just ended is not valid at the frames' `seq`, so its notice precedes them.
     dispatch_watch_outputs(shard);
     if !frames.is_empty() {
         outbox::append_frames(shard, id, Priority::Paced, false, |bytes| bytes.extend_from_slice(&frames));
         shard.connections[id].outbox.mark_watch_frames();
     }
+    // As a waiter, it makes the pool evict its holders. The postponed watches have their own retry.
+    shard.request_output_capacity(id, required_bytes);
 }
 
 pub(super) fn needs_watch_frames(shard: &ShardState, id: ConnectionId) -> bool {

@@ -233,6 +233,21 @@ fn distinct_large_events_pages_and_results_take_turns_in_the_pool() {
     }
 }
 
+#[test]
+fn results_that_exceed_the_pool_together_only_as_json_arrive_in_turn() {
+    let mut harness = start_harness(1);
+    for room in ["a", "b", "c", "d"] {
+        let text = create_text(room.as_bytes()[0].into(), 150_000);
+        let escaped: String = text.as_str().unwrap().bytes().map(|byte| char::from(14 + byte % 16)).collect();
+        harness.simulation.cluster.commit(&[room], &json!(escaped));
+        harness.watch_query(0, ListQuery::new(room, 0));
+    }
+    read_slowly(&mut harness, 0..1, 50_000, 1_500);
+    harness.run_for_ms(0);
+    assert_eq!(count_connected(&harness, 0..1), 1);
+    harness.check_all_current();
+}
+
 /// Fills the pool with the replies of clients `1..client_count`, which read a few bytes in each step.
 fn fill_pool(client_count: usize, subject: Option<&str>) -> Harness {
     let mut harness = start_harness(client_count);

@@ -205,6 +205,15 @@ impl<'a> FrameWriter<'a> {
         self.output
     }
 
+    pub fn accepts_patches(&self) -> bool {
+        self.recipient.encoding.is_some()
+    }
+
+    /// Returns the encoded size of what turns `base` into `result`. The cache keeps that encoding.
+    pub fn measure_update(&mut self, base: Option<&SharedResult>, result: &SharedResult) -> usize {
+        self.cache.get_update(base, result, self.recipient).map_or(0, |update| update.bytes.len())
+    }
+
     pub fn write_behind(&mut self, ids: Vec<u64>) {
         self.counts.behind_count += ids.len() as u64;
         if let Some(encoding) = self.recipient.encoding.filter(|_| !ids.is_empty()) {

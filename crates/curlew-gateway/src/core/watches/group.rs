@@ -19,7 +19,6 @@ use super::ranges::SeqRanges;
 use super::registrations::Registrations;
 use super::results::SharedResult;
 use super::{MAX_LAG, WatchKey};
-use crate::core::output_pool::MAX_SMALL_MESSAGE_BYTES;
 use crate::core::requests::REQUEST_TIMEOUT;
 
 /// A group starts to wait for a watch whose result is younger than this. The next result takes about as long again, so
@@ -27,6 +26,8 @@ use crate::core::requests::REQUEST_TIMEOUT;
 const MAX_JOINING_AGE: Duration = MAX_LAG.checked_div(2).unwrap();
 /// How long after its exclusion a watch with a current result tries to join again.
 const REJOIN_DELAY: Duration = Duration::from_millis(100);
+/// The most bytes of JSON for one byte of MessagePack, as for `false,` or an escaped control character.
+const MAX_JSON_EXPANSION: usize = 6;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Status {
@@ -54,13 +55,13 @@ struct Member {
 }
 
 impl Member {
+    fn find_newest_result<'a>(&self, link: &LinkView<'a>) -> Option<&'a Arc<SharedResult>> {
+        link.evaluations.find_result(link.get_binding(self)?, link.get_valid_ranges(self).get_max()?)
+    }
+
     /// Estimates the size of its next update, without encoding it.
-    fn measure_update(&self, link: &LinkView<'_>, accepts_patches: bool) -> usize {
-        let newest = link.get_binding(self).zip(link.get_valid_ranges(self).get_max());
-        let Some(result) = newest.and_then(|(binding, seq)| link.evaluations.find_result(binding, seq))
-        else {
-            return 0;
-        };
+    fn estimate_update(&self, link: &LinkView<'_>, accepts_patches: bool) -> usize {
+        let Some(result) = self.find_newest_result(link) else { return 0 };
         match &self.sent_result {
             Some(base) if Arc::ptr_eq(base, result) => 0,
             Some(base) if accepts_patches && let Some(patch) = result.get_patch(base) => patch.0.len(),
@@ -125,6 +126,8 @@ struct Candidate {
 #[derive(Default)]
 pub(super) struct Postponement {
     member_indexes: BTreeSet<usize>,
+    /// The size of the smallest of their updates, or 0.
+    pub required_bytes: usize,
     /// Those that have waited for [`REQUEST_TIMEOUT`], and must end.
     pub expired_keys: Vec<WatchKey>,
 }
@@ -210,28 +213,36 @@ impl Group {
     pub fn postpone_updates(
         &mut self,
         link: &LinkView<'_>,
-        accepts_patches: bool,
-        mut has_capacity: impl FnMut(usize) -> bool,
+        writer: &mut FrameWriter<'_>,
+        has_capacity: impl Fn(usize) -> bool,
     ) -> Postponement {
         let mut postponement = Postponement::default();
-        if self.iterate_unsettled().map(|(_, member)| member.result_bytes).sum::<usize>()
-            <= MAX_SMALL_MESSAGE_BYTES
-        {
+        let result_bytes: usize = self.iterate_unsettled().map(|(_, member)| member.result_bytes).sum();
+        if has_capacity(MAX_JSON_EXPANSION * result_bytes) {
             return postponement;
         }
-        let measure_member =
-            |(index, member): (_, &Member)| (member.measure_update(link, accepts_patches), index);
-        let mut sizes: Vec<_> = self.iterate_unsettled().map(measure_member).collect();
-        sizes.sort_unstable();
+        let estimate_member =
+            |(index, member): (_, &Member)| (member.estimate_update(link, writer.accepts_patches()), index);
+        let mut estimates: Vec<_> = self.iterate_unsettled().map(estimate_member).collect();
+        estimates.sort_unstable();
         let mut total_bytes = 0;
-        for (size_bytes, index) in sizes {
-            total_bytes += size_bytes;
-            if !postponement.is_empty() || !has_capacity(total_bytes) {
-                let member = &mut self.members[index];
-                postponement.member_indexes.insert(index);
-                let is_expired = link.now >= *member.owed_since.get_or_insert(link.now) + REQUEST_TIMEOUT;
-                postponement.expired_keys.extend(is_expired.then_some(member.key));
+        for (mut size_bytes, index) in estimates {
+            let member = &mut self.members[index];
+            if postponement.is_empty() {
+                if has_capacity(total_bytes + size_bytes)
+                    && let Some(result) = member.find_newest_result(link)
+                {
+                    size_bytes = size_bytes.max(writer.measure_update(member.sent_result.as_deref(), result));
+                }
+                total_bytes += size_bytes;
+                if has_capacity(total_bytes) {
+                    continue;
+                }
+                postponement.required_bytes = size_bytes;
             }
+            postponement.member_indexes.insert(index);
+            let is_expired = link.now >= *member.owed_since.get_or_insert(link.now) + REQUEST_TIMEOUT;
+            postponement.expired_keys.extend(is_expired.then_some(member.key));
         }
         postponement
     }

@@ -386,16 +386,17 @@ impl Watches {
 
     /// Returns the bytes that advance the woken connection `id`, all of which must enter its outbox. Unless that
     /// `has_capacity` for their size, the watches with the largest updates are postponed, and the others advance.
+    /// The second value is the size of the smallest postponed update, or 0.
     pub fn take_frames(
         &mut self,
         now: Duration,
         id: ConnectionId,
         recipient: Recipient,
-        has_capacity: impl FnMut(usize) -> bool,
-    ) -> Vec<u8> {
+        has_capacity: impl Fn(usize) -> bool,
+    ) -> (Vec<u8>, usize) {
         self.end_oversized_watches(id);
         let Self { registrations, evaluations, cache, counts, .. } = self;
-        let Some(connection) = self.connections.get_mut(id) else { return Vec::new() };
+        let Some(connection) = self.connections.get_mut(id) else { return (Vec::new(), 0) };
         for key in connection.group.iterate_unsettled_keys() {
             if let Some(binding) = registrations.get_binding(key) {
                 evaluations.set_subscribed(binding, key, true);
@@ -404,8 +405,7 @@ impl Watches {
         cache.enforce_limits(now);
         let mut writer = FrameWriter::new(cache, counts, recipient, evaluations.get_cursor());
         let link = LinkView { now, registrations, evaluations, is_overdue: self.is_link_overdue };
-        let postponement =
-            connection.group.postpone_updates(&link, recipient.encoding.is_some(), has_capacity);
+        let postponement = connection.group.postpone_updates(&link, &mut writer, has_capacity);
         let conditions = connection.group.advance(&link, &postponement, &mut writer);
         connection.is_woken = false;
         connection.owed_since.take_if(|_| postponement.is_empty());
@@ -416,7 +416,7 @@ impl Watches {
                 "the gateway's memory for unread output had no capacity for the result in time; retry";
             self.end_watch(key, CallError::system(SystemCode::Unavailable, message));
         }
-        output
+        (output, postponement.required_bytes)
     }
 
     /// Bounds the frames of connection `id`, in which each watch of a shared result has its own copy.
