@@ -71,7 +71,7 @@ fn check_stream_under_replies(seed: u64) {
     const MAX_AGE: Duration = Duration::from_secs(4);
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     // Without a room buffer, every event comes from the history.
-    let room_buffer_bytes = if seed % 3 == 0 { 0 } else { 1 << 20 };
+    let room_buffer_bytes = if seed.is_multiple_of(3) { 0 } else { 1 << 20 };
     let mut harness = Harness::new(GatewayConfig { room_buffer_bytes, ..create_quiet_config() }, seed, 2);
     let (index, reply_bytes) = (rng.random_range(0..2), rng.random_range(5_000..100_000));
     harness.simulation.clients[index].features.progress = rng.random();
