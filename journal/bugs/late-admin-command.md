@@ -22,6 +22,14 @@ That needs no new field, covers gateways of release 0.4.0, and does not depend o
 
 A command that has started still runs for up to 10 s, as documented. A raw HTTP caller without `Curlew-Sent-Ms` has only the 40 s limit before the gateway.
 
+## A refused change ran afterwards
+
+Reading for the same mistake found another. A node repeats a change of members every 40 ms until the leader answers. The leader could refuse one repetition, because too few voters answered, and carry out the next
+once a voter had returned. The operator was told `not_executed`. A leader now repeats its refusal for the same request id, and that refusal is `unknown` if the request also went to another leader.
+`repetition_of_a_refused_removal_does_not_run_once_the_majority_returns` and `refusal_is_uncertain_if_an_earlier_leader_may_still_get_the_request` show both.
+
+## Cost and tests
+
 **Cost.** A command is refused with `unavailable`, and retried by the command line, if a node takes over 5 s to start it. A clock that is over 5 s wrong costs one more round trip.
 
 **Tests.** `a_command_that_arrives_long_after_its_link_opened_is_refused` and `command_whose_send_time_is_seconds_away_is_refused`.

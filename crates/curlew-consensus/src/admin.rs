@@ -1,6 +1,6 @@
 //! The operator's requests. The node that receives one drives it until it succeeds, fails or times out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use curlew_types::NodeName;
@@ -44,6 +44,8 @@ struct Operation {
     is_started: bool,
     /// The boot that `member readmit` first asked, and whether that node has reported a seal.
     addressee: Option<(BootId, bool)>,
+    /// The leaders to which a change was sent.
+    leader_names: BTreeSet<NodeName>,
     request: Request,
 }
 
@@ -90,6 +92,7 @@ impl Operations {
                 answer_deadline,
                 is_started,
                 addressee: None,
+                leader_names: BTreeSet::new(),
                 request,
             };
             self.pending.insert(context.rng.random(), operation);
@@ -112,6 +115,13 @@ impl Operations {
                         || boot_ids.all(|id| id != boot_id) =>
                 {
                     AdminError::RecoveryInterrupted(name)
+                }
+                // Another leader may still get a repetition, and reach the majority. Other refusals hold for as long
+                // as the configuration that the repetition names.
+                _ if operation.leader_names.len() > 1
+                    && matches!(error, AdminError::WouldLoseMajority(_)) =>
+                {
+                    AdminError::TimedOut(format!("the leader changed, and {error}"))
                 }
                 _ => error,
             });
@@ -230,6 +240,7 @@ impl Operation {
                     ChangeRequest { request_id, version: newest.get_version(), change: change.clone() };
                 if let Some(leader) = node.get_leader_name().or(node.context.peers.find_reported_leader()) {
                     node.context.send(&leader, Body::Change(request));
+                    self.leader_names.insert(leader);
                 }
             }
         }

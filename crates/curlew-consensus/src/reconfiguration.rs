@@ -1,6 +1,6 @@
 //! How a leader changes the configuration: one entry at a time, each after the last has committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +26,8 @@ pub(crate) struct Reconfiguration {
     pending_joins: BTreeMap<NodeName, JoinRequest>,
     /// The entry that confirms each recent request to change members, by request id and configuration index.
     confirmations: BTreeMap<(u64, u64), LogPosition>,
+    /// The last refused requests, by id. A repetition that is already on its way must not succeed once the cause has ended.
+    refusals: VecDeque<(u64, AdminError)>,
 }
 
 /// Returns whether this node leads, and knows that no other configuration is pending.
@@ -115,6 +117,9 @@ impl Reconfiguration {
         node: &mut Node,
         request: &ChangeRequest,
     ) -> Option<Result<(), AdminError>> {
+        if let Some((_, error)) = self.refusals.iter().find(|(id, _)| *id == request.request_id) {
+            return Some(Err(error.clone()));
+        }
         let membership = node.group.get_membership().clone();
         // A recovered epoch must not form without a member that another command may have sealed since.
         let is_recovering = membership.is_forming() && !membership.forks.is_empty();
@@ -125,7 +130,15 @@ impl Reconfiguration {
         let confirmation_index = self.append_confirmation(node, request.request_id);
         let next = match compute_changed_membership(node, &request.change) {
             Ok(Some(next)) => next,
-            result => return (node.group.get_commit_index() >= confirmation_index).then(|| result.map(drop)),
+            _ if node.group.get_commit_index() < confirmation_index => return None,
+            Ok(None) => return Some(Ok(())),
+            Err(error) => {
+                if self.refusals.len() == MAX_REMEMBERED_CHANGE_COUNT {
+                    self.refusals.pop_front();
+                }
+                self.refusals.push_back((request.request_id, error.clone()));
+                return Some(Err(error));
+            }
         };
         // The node of a name that was just removed may still report ready. The operator would take that for the end of
         // its rejoin, and count on a vote that it lacks.

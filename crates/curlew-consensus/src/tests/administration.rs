@@ -221,6 +221,40 @@ fn acknowledged_removal_survives_a_power_loss_of_an_idle_cluster() {
 }
 
 #[test]
+fn repetition_of_a_refused_removal_does_not_run_once_the_majority_returns() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let (dead, alive) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.kill(dead);
+    cluster.run_for(seconds(1));
+    cluster.filter = Box::new(move |from, to, message| match message {
+        None if (from, to) == (leader, alive) => Route::Hold,
+        _ => Route::Deliver,
+    });
+    let id =
+        cluster.start_admin(alive, |consensus, now, id| consensus.remove_member(now, id, get_name(alive)));
+    cluster.run_for(milliseconds(500));
+    cluster.restart(dead);
+    cluster.run_for(seconds(3));
+    cluster.release_held_messages();
+    assert_eq!(cluster.wait_for_admin(id), Err(AdminError::WouldLoseMajority(get_name(alive))));
+    assert_eq!(cluster.get_status(leader).membership.members.len(), 3);
+}
+
+#[test]
+fn refusal_is_uncertain_if_an_earlier_leader_may_still_get_the_request() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.get_leader();
+    let follower = (leader + 1) % 3;
+    cluster.isolate(&[leader]);
+    let result = remove_member(&mut cluster, follower, follower);
+    assert!(
+        matches!(&result, Err(AdminError::TimedOut(cause)) if cause.contains("no reachable majority")),
+        "{result:?}"
+    );
+}
+
+#[test]
 fn removal_just_after_a_crash_is_refused() {
     let mut cluster = Cluster::start(3, 1);
     let leader = cluster.get_leader();
