@@ -1,6 +1,7 @@
 //! Reads of the log or the checkpoint fail at a start: on one node for good, or on all nodes for a while.
 
 use curlew_protocol::admin::{AdminRequest, BackupRequest};
+use curlew_storage::WalConfig;
 
 use super::{CLIENT, accept_job, ms, run_from_empty};
 use crate::application::USER_ROLE;
@@ -154,5 +155,25 @@ fn an_empty_node_serves_a_received_checkpoint_whose_file_is_corrupted_and_surviv
         world.check_state(host);
         world.restart_process(host, Exit::PowerLoss, ms(10));
         world.wait_until("the node is ready again", |world| world.servers[host].is_ready());
+    });
+}
+
+#[test]
+fn a_short_read_error_does_not_stop_a_node_at_its_next_segment() {
+    run_from_empty(1, |world| {
+        world.config.wal = WalConfig { initial_segment_bytes: 1 << 10, max_segment_bytes: 1 << 10 };
+        world.set_up_cluster();
+        assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
+        world.run_for(ms(500));
+        let process_id = world.servers[0].process.as_ref().unwrap().id;
+        world.servers[0].disk.set_unreadable("wal-0", true);
+        world.undo_after(ms(500), |world| world.servers[0].disk.set_unreadable("", false));
+        let started_at = world.now;
+        for driver in 0..20 {
+            let call = world.start_mutation(0, accept_job(0, driver));
+            world.wait_for_commit(call);
+        }
+        assert!(world.now >= started_at + ms(500), "no write met the read error");
+        assert!(world.find_process(0, process_id).is_some());
     });
 }

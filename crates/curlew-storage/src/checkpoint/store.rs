@@ -118,7 +118,7 @@ impl CheckpointStore {
 
     /// Removes the range files that no [`Checkpoint`], writer or receiver pins.
     ///
-    /// Call [`CheckpointStore::recover`] first, or the files of the manifest on disk count as garbage.
+    /// It removes nothing beside a manifest that has not been loaded, since any file may belong to that.
     pub fn collect_garbage(&self) -> Result<()> {
         // A copy-on-write file system can be too full to remove a file. The next collection tries again,
         // and a caller that has just committed must not take this for a failed commit.
@@ -128,6 +128,9 @@ impl CheckpointStore {
     fn remove_unpinned_files(&self) -> Result<()> {
         let RangeFiles { directory, pin_counts, .. } = &*self.files;
         let listing = directory.list_files()?;
+        if listing.complete.contains(&FileName::Manifest) && self.get_current().is_none() {
+            return Ok(());
+        }
         for (names, is_temporary) in [(listing.temporary, true), (listing.complete, false)] {
             for name in names {
                 let FileName::Range(hash) = name else { continue };

@@ -88,6 +88,8 @@ impl<Source: CheckpointSource> CheckpointWriter<Source> {
         metadata: Bytes,
         config: CheckpointConfig,
     ) -> Result<Self> {
+        // The files of a checkpoint that a crash has interrupted.
+        store.collect_garbage()?;
         let previous = store.get_current();
         Ok(Self {
             store: store.clone(),

@@ -67,3 +67,27 @@ fn range_files_without_a_manifest_are_not_a_lost_log() {
     disk.delete_file("checkpoint-manifest");
     assert!(matches!(open_wal(&disk), WalRecovery::Empty));
 }
+
+#[test]
+fn garbage_collection_spares_a_checkpoint_that_has_not_been_loaded() {
+    let trees = Trees::generate(&mut create_random(1), 200);
+    let (disk, _) = create_store(1, &trees);
+    disk.set_unreadable("", true);
+    let store = CheckpointStore::new(disk.to_shared());
+    store.recover().unwrap_err();
+    store.collect_garbage().unwrap();
+    disk.set_unreadable("", false);
+    trees.check_checkpoint(&open_store(&disk).get_current().unwrap());
+}
+
+#[test]
+fn a_new_checkpoint_first_removes_the_files_of_an_interrupted_one() {
+    let mut random = create_random(1);
+    let (disk, store) = create_store(1, &Trees::generate(&mut random, 200));
+    let (expected_files, trees) = (disk.get_file_sizes(), Trees::generate(&mut random, 200));
+    trees.begin_checkpoint(&store).unwrap().step().unwrap();
+    assert_ne!(disk.get_file_sizes(), expected_files);
+    disk.restart_process();
+    let _writer = trees.begin_checkpoint(&open_store(&disk)).unwrap();
+    assert_eq!(disk.get_file_sizes(), expected_files);
+}
