@@ -9,7 +9,7 @@
 | A sole voter's fast clock deleted points that were seconds old. | The cutoff was in cluster time alone. | A base must also be old by the modification time of its file and the backup's clock. The lesser of the two clocks was rejected: it misses a base that was named while the cluster's clock was slow. |
 | An archive that began right after the upgrade from 0.3.0 accepted an empty cluster, and then pruned the real one. So did one of a cluster that was restored from 0.3.0. After 4,096 leaders, a restored cluster was refused. | The only evidence was the timeline's first branch, and every cluster has branch 0. | A restore records its new cluster's id in the archive. Otherwise only a random branch counts, of the timeline's start, bases or end. |
 
-Storing the source's id in the restored state was rejected. It changes the state's hash and format, and the branches would still be needed for clusters that 0.4.0 restored.
+Storing the source's id in the restored state was rejected. It changes the state's hash and format, and the branches would still be needed for clusters that 0.4.0 restored. So two clusters that were restored from one backup can still count as related, and each can continue the other's archive.
 
 **Cost.** A prune that deletes something reads one base. A damaged base stops pruning until it leaves the retention, so the archive can reach twice its size. The files of an interrupted base stay for one retention, and a copied archive's age starts again. A cluster that has no record since 0.3.0, and is restored from a single backup or a read-only archive, needs a new target.
 

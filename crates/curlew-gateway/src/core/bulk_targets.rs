@@ -35,7 +35,9 @@ impl SessionStep {
             AdminRequest::Backup(
                 BackupRequest::GetStatus(id) | BackupRequest::ReadChunk { id, .. } | BackupRequest::End(id),
             ) => Self::Continue(SessionKind::Backup, Some(*id)),
-            AdminRequest::Restore(RestoreRequest::Begin { .. }) => Self::Begin(SessionKind::Restore),
+            AdminRequest::Restore(
+                RestoreRequest::Begin { .. } | RestoreRequest::WriteManifest { offset: 0, .. },
+            ) => Self::Begin(SessionKind::Restore),
             AdminRequest::Restore(_) => Self::Continue(SessionKind::Restore, None),
             AdminRequest::Table(TableRequest::Open { .. }) => Self::Begin(SessionKind::Export),
             AdminRequest::Table(TableRequest::ReadRows { id, .. } | TableRequest::Close(id)) => {

@@ -81,6 +81,15 @@ pub enum RestoreRequest {
         /// The backup's manifest file.
         manifest: Binary,
     },
+    /// Replaces `Begin` for a manifest that is larger than a chunk. It responds `null`, and for the last part as `Begin` does.
+    WriteManifest {
+        /// The offset in the manifest file. 0 discards the earlier parts.
+        offset: u64,
+        /// The size of that file.
+        total_bytes: u64,
+        /// The bytes.
+        data: Binary,
+    },
     /// Sends the next part of a file. Responds `{}`.
     WriteChunk {
         /// The index of the file's range in the manifest.

@@ -11,6 +11,7 @@ mod write;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use curlew_consensus::AppliedState;
 use curlew_protocol::admin::{BackupRequest, BulkSessionId, RestoreRequest};
 use curlew_state::Version;
@@ -19,14 +20,14 @@ use curlew_storage::{
     TransferServer, WriterStep,
 };
 use curlew_types::parallel::RunParallel;
-use curlew_types::{LogIndex, NodeName, Seq};
+use curlew_types::{CallError, LogIndex, NodeName, Seq};
 
 use self::backup::Backups;
 use self::fetch::Fetch;
 pub(crate) use self::keep::KeepRequest;
 pub use self::replay::BackupReplay;
-use self::restore::Restore;
 pub(crate) use self::restore::VerifiedBackup;
+use self::restore::{PartialManifest, Restore};
 pub(crate) use self::stored::{LoadCheckpointError, Replacement, summarize_checkpoint};
 use self::stored::{VersionSource, encode_metadata};
 use self::write::PacedWrite;
@@ -101,6 +102,7 @@ pub struct Checkpointer {
     fetch: Option<Fetch>,
     backups: Backups,
     restore: Option<Restore>,
+    partial_manifest: PartialManifest,
     /// It waits for a checkpoint from memory, because the stored data is damaged.
     keep_request: Option<KeepRequest>,
 }
@@ -118,6 +120,7 @@ impl Checkpointer {
             fetch: None,
             backups: Backups::new(),
             restore: None,
+            partial_manifest: PartialManifest::default(),
             keep_request: None,
         }
     }
@@ -213,6 +216,13 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// Returns the indexes of the ranges whose files are missing.
+    fn begin_restore(&mut self, manifest: Bytes) -> Result<Vec<usize>, CallError> {
+        let (restore, missing_indexes) = Restore::begin(&self.store, manifest, self.run_parallel)?;
+        self.restore = Some(restore);
+        Ok(missing_indexes)
+    }
+
     fn handle_restore_request(
         &mut self,
         address: ReplyAddress,
@@ -226,11 +236,12 @@ impl Checkpointer {
         };
         match request {
             RestoreRequest::Begin { manifest } => {
-                let begun = Restore::begin(&self.store, manifest.0, self.run_parallel);
-                let result = begun.map(|(restore, missing_indexes)| {
-                    self.restore = Some(restore);
-                    missing_indexes
-                });
+                outbox.finish_admin(address, self.begin_restore(manifest.0))
+            }
+            RestoreRequest::WriteManifest { offset, total_bytes, data } => {
+                let manifest = self.partial_manifest.write_chunk(offset, total_bytes, &data.0);
+                let result = manifest
+                    .and_then(|manifest| manifest.map(|manifest| self.begin_restore(manifest)).transpose());
                 outbox.finish_admin(address, result);
             }
             RestoreRequest::WriteChunk { range_index, offset, data } => {

@@ -18,6 +18,40 @@ use crate::bulk_sessions::create_precondition_error;
 /// The files that may be partly received. They are held in memory.
 const MAX_PARTIAL_FILES: usize = 16;
 
+/// A manifest has the first key of each range, so this is over a terabyte of ranges with the longest keys.
+const MAX_MANIFEST_BYTES: u64 = 1 << 30;
+
+/// The parts of a large manifest that have arrived.
+#[derive(Default)]
+pub(super) struct PartialManifest(Vec<u8>);
+
+impl PartialManifest {
+    /// Returns the manifest once it has `total_bytes`.
+    pub fn write_chunk(
+        &mut self,
+        offset: u64,
+        total_bytes: u64,
+        data: &[u8],
+    ) -> Result<Option<Bytes>, CallError> {
+        let mut contents = Some(std::mem::take(&mut self.0)).filter(|_| offset > 0).unwrap_or_default();
+        if total_bytes > MAX_MANIFEST_BYTES {
+            let reason =
+                format!("its manifest has {total_bytes} bytes, and the limit is {MAX_MANIFEST_BYTES}");
+            return Err(create_backup_error(reason));
+        } else if offset != contents.len() as u64 || offset + data.len() as u64 > total_bytes {
+            return Err(create_backup_error(format!(
+                "the chunk at offset {offset} does not continue its manifest"
+            )));
+        }
+        contents.extend_from_slice(data);
+        if contents.len() as u64 == total_bytes {
+            return Ok(Some(contents.into()));
+        }
+        self.0 = contents;
+        Ok(None)
+    }
+}
+
 pub(super) struct Restore {
     /// Pins the files. It never becomes current, because its metadata is the old cluster's.
     backup: Checkpoint,

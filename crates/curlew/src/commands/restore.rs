@@ -57,9 +57,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let manifest = checkpoint.get_manifest();
     connection.timeout += Duration::from_secs(manifest.get_total_bytes() / MIN_BYTES_PER_S);
     let mut session = AdminSession::new(connection)?;
-    let begin = RestoreRequest::Begin { manifest: Binary(checkpoint.get_encoded_manifest()) };
-    let missing_indexes: Vec<usize> = session.send(AdminRequest::Restore(begin)).await?;
-    session.pin_endpoint();
+    let missing_indexes = upload_manifest(&mut session, checkpoint.get_encoded_manifest()).await?;
 
     let missing_ranges =
         missing_indexes.iter().filter_map(|&index| Some((index, manifest.ranges.get(index)?)));
@@ -105,6 +103,22 @@ async fn record_cluster(target: &Target, session: &AdminSession) -> anyhow::Resu
         archive.add_restored_cluster(head.cluster_id).await?;
     }
     Ok(())
+}
+
+/// Begins the restore, pins `session` to its node, and returns the indexes of the ranges that the node lacks.
+async fn upload_manifest(session: &mut AdminSession, manifest: Bytes) -> anyhow::Result<Vec<usize>> {
+    let (total_bytes, mut missing_indexes) = (manifest.len() as u64, None);
+    for offset in (0..manifest.len()).step_by(BACKUP_CHUNK_BYTES) {
+        let data = Binary(manifest.slice(offset..manifest.len().min(offset + BACKUP_CHUNK_BYTES)));
+        let request = if data.0.len() == manifest.len() {
+            RestoreRequest::Begin { manifest: data }
+        } else {
+            RestoreRequest::WriteManifest { offset: offset as u64, total_bytes, data }
+        };
+        missing_indexes = session.send(AdminRequest::Restore(request)).await?;
+        session.pin_endpoint();
+    }
+    missing_indexes.context("the node did not begin the restore")
 }
 
 async fn upload_file(

@@ -3,11 +3,15 @@
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use curlew_launcher::{ClusterConfig, LocalCluster};
+use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::TableSnapshot;
 use curlew_protocol::codec::decode_link_message;
+use curlew_storage::CheckpointStore;
 use curlew_types::TableSchema;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -192,6 +196,24 @@ fn a_damaged_backup_is_refused_and_leaves_the_nodes_empty() {
     check_damage(description.clone(), &replace_text("Version\": 1", "Version\": 9"), "format version 9");
     check_damage(description, &|_| Vec::new(), "is not a complete backup");
     run_successful(&mut create_command());
+    assert_eq!(create_caller(&cluster, "admin", "admin").call("countJobs", "{}"), 1);
+}
+
+#[test]
+fn a_backup_whose_manifest_is_larger_than_a_request_is_restored() {
+    let (source, admin) = start_cluster(1);
+    admin.call("createJob", json!({ "zone": 1 }));
+    let (directory, summary) = take_backup(&source);
+    {
+        // Unread bytes after the metadata stand in for the first keys of gigabytes of ranges.
+        let store = CheckpointStore::new(Arc::new(FileDisk::open(directory.path(), Duration::ZERO).unwrap()));
+        let mut manifest = store.read_manifest().unwrap().unwrap().get_manifest().clone();
+        manifest.metadata = [&manifest.metadata[..], &vec![0; 5 << 20]].concat().into();
+        store.commit_manifest(manifest).unwrap();
+    }
+    assert!(directory.path().join("checkpoint-manifest").metadata().unwrap().len() > 5 << 20);
+    let cluster = start_uninitialized_cluster(3);
+    assert_eq!(run_successful(&mut create_bulk_command(&cluster, "restore", directory.path())), summary);
     assert_eq!(create_caller(&cluster, "admin", "admin").call("countJobs", "{}"), 1);
 }
 
