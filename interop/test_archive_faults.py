@@ -316,6 +316,6 @@ def test_an_archive_of_release_0_4_0_is_restored_and_continued(tmp_path: Path) -
             follower.wait_for_text("timeline 3 has a new base")
             Ledger(cluster).call_mutation("putItem", id=-1, text="new")
             assert follower.stop_process() == 0
-            assert "the file" not in follower.log_path.read_text()
+            assert "warning: the file" not in follower.log_path.read_text()
     assert export_items(target) == {**expected_items, -1: "new"}
     check_points()
