@@ -208,9 +208,11 @@ impl NodeOptions {
             log_retention_time: self.log_retention_time,
             size_limit: self.compute_size_limit(),
             query_worker_count: self.get_query_thread_count(),
-            // The executor has an interpreter too, and there is one more query worker than the option says.
-            // Watch workers and the rechecker do not count. Each loads the application only when it first needs it.
-            interpreter_count: self.get_query_thread_count() + self.get_speculation_thread_count() + 2,
+            // The others belong to the executor, the inspector, the rechecker and the query worker that reads the links.
+            interpreter_count: self.get_query_thread_count()
+                + self.get_speculation_thread_count()
+                + self.get_watch_thread_count()
+                + 4,
             ..ReplicaConfig::new(self.name.clone(), self.peers.clone(), rand::random())
         })
     }

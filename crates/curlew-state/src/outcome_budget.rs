@@ -80,8 +80,9 @@ fn is_within_group_share(group_bytes: i64, share_bytes: u64) -> bool {
     (group_bytes as u64) < share_bytes / ADDRESS_GROUP_COUNT as u64
 }
 
-fn is_admin_command(call: &CallOriginOf<impl Text>, is_admin: bool) -> bool {
-    is_admin && call.procedure.starts_with(RESERVED_PREFIX)
+/// Returns whether `call` is an admin's command, or any call of the leader, which is the only admin without a subject.
+fn is_exempt_from_budgets(call: &CallOriginOf<impl Text>, is_admin: bool) -> bool {
+    is_admin && (call.subject.is_none() || call.procedure.starts_with(RESERVED_PREFIX))
 }
 
 /// Returns whether `call` is an acknowledgement that leaves its session with no other outcome.
@@ -115,7 +116,7 @@ impl Version {
         // A subject can pass its share by one outcome, so the last quarter is for subjects that hold almost nothing.
         let budget = Budget { used_bytes, max_bytes, max_share_bytes, halving_bytes: max_bytes / 4 };
         let share_bytes = budget.compute_share_bytes(is_admin);
-        if used_bytes < share_bytes || is_admin_command(call, is_admin) {
+        if used_bytes < share_bytes || is_exempt_from_budgets(call, is_admin) {
             return false;
         }
         let held_bytes = get_subject_bytes(self.store(), call.subject.as_deref()).small as u64;
@@ -147,7 +148,7 @@ impl Version {
         is_admin: bool,
     ) -> Result<(), CallError> {
         let result_bytes = result.as_ref().map_or_else(CallError::size_bytes, |value| value.0.len());
-        if result_bytes <= MAX_SMALL_RESULT_BYTES || is_admin_command(call, is_admin) {
+        if result_bytes <= MAX_SMALL_RESULT_BYTES || is_exempt_from_budgets(call, is_admin) {
             return Ok(());
         }
         let max_bytes = self.config().max_large_outcome_bytes;

@@ -5,6 +5,7 @@
 
 use curlew_btree::{Snapshot, TreeView};
 use curlew_types::internal_calls::{CLAIM_ATTEMPTS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE};
+use curlew_types::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES};
 use curlew_types::{CallError, DeployPlan, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, SystemCode};
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +27,13 @@ const MIN_PINNED_BYTES: u64 = 512 << 20;
 const MEMORY_BYTES_PER_TEN_DATA_BYTES: u64 = 17;
 /// The retained catalogs count as data beyond this size, which ordinary schemas never reach.
 const UNCOUNTED_CATALOG_BYTES: u64 = 64 << 20;
-/// Only revocations may use a reserve above the limit, of the limit divided by this.
-const REVOCATION_RESERVE_DIVISOR: u64 = 16;
-const MIN_REVOCATION_RESERVE_BYTES: u64 = 1 << 20;
+/// Revocations, windows of rate limits and responses of actions may use a reserve above the limit, of the limit
+/// divided by this.
+const RESERVE_DIVISOR: u64 = 16;
+const MIN_RESERVE_BYTES: u64 = 1 << 20;
+const MAX_RESPONSE_BYTES: u64 = (MAX_HTTP_HEAD_BYTES + MAX_HTTP_BODY_BYTES) as u64;
+/// The responses that fit the reserve under any limit.
+const MIN_RESERVED_RESPONSE_COUNT: u64 = 4;
 /// With spare memory, the history may take its configured size for each this much of a node's memory.
 /// A smaller node keeps only the reserved size.
 const MEMORY_BYTES_PER_HISTORY_LIMIT: u64 = 8 << 30;
@@ -86,6 +91,10 @@ impl SizeLimit {
             max_outcome_bytes_per_subject: config.max_outcome_bytes_per_subject.min(sixteenth_bytes),
             ..config
         }
+    }
+
+    fn compute_reserve_bytes(self) -> u64 {
+        (self.max_data_bytes / RESERVE_DIVISOR).max(MIN_RESERVE_BYTES)
     }
 
     pub(crate) fn create_error(self) -> CallError {
@@ -149,6 +158,27 @@ impl Version {
         limits_bytes.into_iter().fold(0, u64::saturating_add).saturating_sub(used_bytes)
     }
 
+    /// Returns how many responses of the greatest size fit the limit and its reserve. A response is never refused, so
+    /// no more attempts of actions may be in flight.
+    pub fn count_storable_responses(&self) -> usize {
+        let limit = self.size_limit();
+        let reserve_bytes =
+            limit.compute_reserve_bytes().max(MIN_RESERVED_RESPONSE_COUNT * MAX_RESPONSE_BYTES);
+        let free_bytes = limit.max_data_bytes.saturating_add(reserve_bytes).saturating_sub(self.data_bytes());
+        (free_bytes / MAX_RESPONSE_BYTES).try_into().unwrap_or(usize::MAX)
+    }
+
+    /// Returns whether the limit or its reserve has capacity for another window of a rate limit. Data that is past the
+    /// limit for another reason does not use the reserve up.
+    pub(crate) fn has_capacity_for_rate_window(&self) -> bool {
+        let (limit, tables) =
+            (self.size_limit(), [BuiltinTable::RateWindows, BuiltinTable::RateWindowsByEnd]);
+        let count_table_bytes =
+            |table: BuiltinTable| count_tree_bytes(self.store().get_tree(table.get_tree()));
+        self.data_bytes().saturating_sub(limit.max_data_bytes) < limit.compute_reserve_bytes()
+            || tables.map(count_table_bytes).iter().sum::<u64>() < limit.compute_reserve_bytes()
+    }
+
     /// Returns the part of [`Self::data_bytes`] that the revocations take.
     pub fn count_revocation_bytes(&self) -> u64 {
         REVOCATION_TREES.map(|id| count_tree_bytes(self.store().get_tree(id))).iter().sum()
@@ -191,7 +221,7 @@ impl Overlay {
         let stored_bytes = base.count_revocation_bytes();
         let used_bytes = stored_bytes.min(base.data_bytes().saturating_sub(max_data_bytes));
         used_bytes.saturating_add_signed(self.pending_growth_bytes.max(0) + growth_bytes)
-            <= (max_data_bytes / REVOCATION_RESERVE_DIVISOR).max(MIN_REVOCATION_RESERVE_BYTES)
+            <= self.size_limit.compute_reserve_bytes()
     }
 
     /// Adds a record that sets the size limit to `limit`, unless it is that already.

@@ -46,28 +46,43 @@ pub(super) struct ActionQueue {
     probe_count: usize,
 }
 
+/// Returns the part of `slot_count` that one action or origin may hold, so that one that hangs leaves slots to the others.
+fn compute_share(slot_count: usize) -> usize {
+    slot_count - slot_count / 4
+}
+
 impl ActionQueue {
     /// Returns whether it holds nothing that the stored queue lacks.
     pub fn is_idle(&self) -> bool {
         self.slot_count + self.probe_count == 0 && self.origins.is_empty()
     }
 
-    /// Returns the occurrences of `action` to claim now, and those to probe.
+    pub fn get_slot_count(&self) -> usize {
+        self.slot_count
+    }
+
+    /// Returns the occurrences of `action` to claim now, and those to probe. The size limit has capacity for
+    /// `response_count` responses besides those of other actions.
     pub fn select_occurrences(
         &mut self,
         version: &Version,
         action: TaskId,
         limits: &ActionLimits,
+        response_count: usize,
     ) -> (Vec<Slot>, Vec<QueueKey>) {
+        let max_slot_count = compute_share(response_count);
         let free_count = match self.request_bytes {
-            ..MAX_REQUEST_BYTES => limits.get_concurrency().saturating_sub(self.slot_count),
+            ..MAX_REQUEST_BYTES => {
+                limits.get_concurrency().min(max_slot_count).saturating_sub(self.slot_count)
+            }
             _ => 0,
         };
         let free_count = free_count.min(MAX_UNBUILT_ATTEMPTS - self.unbuilt_count);
         // An attempt with an unknown origin counts for every origin.
         let unknown_count =
             self.slot_count - self.origins.values().map(|origin| origin.slot_count).sum::<usize>();
-        let origin_limit = limits.get_concurrency_per_origin().saturating_sub(unknown_count);
+        let origin_limit = limits.get_concurrency_per_origin().min(compute_share(max_slot_count));
+        let origin_limit = origin_limit.saturating_sub(unknown_count);
         let (mut slots, mut fullest_count, mut waiting_count) = (Vec::new(), 0, 0);
         for (name, origin) in &mut self.origins {
             let count = origin_limit.saturating_sub(origin.slot_count).min(free_count - slots.len());

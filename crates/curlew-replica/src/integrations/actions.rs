@@ -52,6 +52,8 @@ struct Attempt {
 pub(super) struct ActionDispatcher {
     queues: BTreeMap<TaskId, ActionQueue>,
     attempts: BTreeMap<ClaimId, Attempt>,
+    /// The slots of all `queues`.
+    slot_count: usize,
     /// When to make the call of each attempt that awaits no reply.
     due_steps: BTreeSet<(Duration, ClaimId)>,
     /// Nothing is claimed or probed before it.
@@ -110,7 +112,12 @@ impl ActionDispatcher {
     /// The entries of an action that a deploy has dropped are claimed too, which only removes them.
     fn start_attempts(&mut self, version: &Version, action: TaskId, calls: &mut CallQueue) {
         let (queue, limits) = (self.queues.entry(action).or_default(), version.catalog().get_action(action));
-        let (slots, probes) = queue.select_occurrences(version, action, &limits.copied().unwrap_or_default());
+        let other_count = self.slot_count - queue.get_slot_count();
+        let response_count =
+            limits.map_or(usize::MAX, |_| version.count_storable_responses().saturating_sub(other_count));
+        let (slots, probes) =
+            queue.select_occurrences(version, action, &limits.copied().unwrap_or_default(), response_count);
+        self.slot_count += slots.len();
         for key in probes {
             let Some(name) = get_action_name(version, action) else {
                 queue.finish_probe(key, None);
@@ -179,6 +186,7 @@ impl ActionDispatcher {
 
     fn remove_attempt(&mut self, version: &Version, claim: ClaimId) {
         if let Some(Attempt { action, slot: Some(slot), .. }) = self.attempts.remove(&claim) {
+            self.slot_count -= 1;
             self.queues.entry(action).or_default().release_slot(version, slot);
         }
     }

@@ -27,6 +27,11 @@ struct ReceivedReport {
     offsets: RecentOffsets,
 }
 
+/// Returns whether `member` votes, or will once it has caught up, as after the repair of its disk.
+fn has_voter_role(member: &MemberStatus) -> bool {
+    !member.replica && !member.lost
+}
+
 impl Members {
     /// Records a report. A node records its own too.
     pub fn insert(&mut self, now: Duration, name: NodeName, report: MemberReport) {
@@ -44,7 +49,11 @@ impl Members {
         is_settled: bool,
     ) -> Option<ClockOffset> {
         self.reports.retain(|_, received| now.saturating_sub(received.received_at) < REPORT_LIFETIME);
-        let voters = || members.iter().filter(|member| member.voter);
+        // A voter that catches up counts only while it reports, because it is no part of a majority.
+        let has_clock = |member: &&MemberStatus| {
+            member.voter || (has_voter_role(member) && self.reports.contains_key(&member.name))
+        };
+        let voters = || members.iter().filter(has_clock);
         let mut samples: Vec<_> =
             voters().filter_map(|voter| self.reports.get(&voter.name)?.offsets.get_least_delayed()).collect();
         // While an epoch starts, its founder is the only voter, and its clock may be the wrong one.
@@ -59,7 +68,7 @@ impl Members {
         let get_limit = |voter: &MemberStatus| {
             self.reports.get(&voter.name).map_or(current, |received| received.report.size_limit)
         };
-        let limits = members.iter().filter(|member| member.voter).map(get_limit);
+        let limits = members.iter().filter(|member| has_voter_role(member)).map(get_limit);
         limits.reduce(SizeLimit::intersect).filter(|limit| *limit != current)
     }
 
@@ -262,6 +271,36 @@ mod tests {
             for delay_ms in [0, 40, 40] {
                 assert_eq!(fixture.compute_error_ms(&[0, -delay_ms, third_error_ms - delay_ms]), Some(0));
             }
+        }
+    }
+
+    #[test]
+    fn the_clock_of_a_voter_that_catches_up_counts_while_it_reports() {
+        let mut fixture = ClockFixture::new(3);
+        fixture.voters[2].voter = false;
+        assert_eq!(fixture.compute_settled_error_ms(&[0, -HOUR_MS, 0]), Some(0));
+
+        let mut fixture = ClockFixture::new(2);
+        fixture.voters[1].voter = false;
+        assert_eq!(fixture.compute_settled_error_ms(&[0]), Some(0));
+    }
+
+    #[test]
+    fn a_voter_that_catches_up_bounds_the_size_limit_unlike_a_replica_or_a_lost_member() {
+        let (mut members, mut voters) = (Members::default(), create_voters(2));
+        let small_limit = SizeLimit { max_data_bytes: 1 << 20, memory_bytes: 1 << 30 };
+        voters[1].voter = false;
+        members.insert(Duration::ZERO, voters[0].name.clone(), create_report(0));
+        assert_eq!(members.choose_size_limit(&voters, small_limit), None);
+
+        let report = MemberReport { size_limit: small_limit, ..create_report(0) };
+        members.insert(Duration::ZERO, voters[1].name.clone(), report);
+        assert_eq!(members.choose_size_limit(&voters, small_limit), None);
+        assert_eq!(members.choose_size_limit(&voters, SizeLimit::NONE), Some(small_limit));
+
+        for is_replica in [false, true] {
+            (voters[1].replica, voters[1].lost) = (is_replica, !is_replica);
+            assert_eq!(members.choose_size_limit(&voters, small_limit), Some(SizeLimit::NONE));
         }
     }
 

@@ -178,6 +178,9 @@ impl Transaction<'_> {
                     task.record_failure(&CallError::system(SystemCode::Unavailable, reason), time_ms, retry);
                 task.run_at_ms =
                     task.run_at_ms.max(Some(time_ms + min_delay_ms)).min(Some(PARKED_RUN_AT_MS - 1));
+                // The record without the handler is exempt from the size limit, so it omits the error at that limit.
+                let error_bytes = encode_value(&task.last_error).len() as i64;
+                task.last_error.take_if(|_| !runs_handler && !overlay.has_capacity_for_growth(error_bytes));
             }
             Verdict::Final(response) if runs_handler => {
                 record_task_write(overlay, key, None);

@@ -59,6 +59,8 @@ fn increment_count(overlay: &mut Overlay, key: &[u8], limit: RateLimit, time_ms:
     overlay.store.track_time_read();
     let window = match read_window(&overlay.store, key) {
         Some(window) if time_ms < window.end_ms => Window { call_count: window.call_count + 1, ..window },
+        // `check_rate_limit` has kept the call from running.
+        None if !overlay.base().has_capacity_for_rate_window() => return,
         ended => {
             let (table, end_ms) = (BuiltinTable::RateWindowsByEnd, time_ms + limit.window_ms);
             if let Some(ended) = ended {
@@ -72,8 +74,9 @@ fn increment_count(overlay: &mut Overlay, key: &[u8], limit: RateLimit, time_ms:
 }
 
 impl Transaction<'_> {
-    /// Fails with `rate_limited` if `subject` has used up the `limit` of the mutation `name`.
-    pub fn check_rate_limit(&self, name: &str, subject: &str, limit: RateLimit) -> Result<(), CallError> {
+    /// Fails with `rate_limited` if `subject` has used up the `limit` of the mutation `name`, and with `storage_full`
+    /// if the call cannot be counted.
+    pub fn check_rate_limit(&mut self, name: &str, subject: &str, limit: RateLimit) -> Result<(), CallError> {
         let (time_ms, RateLimit { count, window_ms }) = (self.time_ms(), limit);
         match read_window(&self.source, &build_subject_key(name, subject)) {
             Some(Window { end_ms, call_count }) if time_ms < end_ms && call_count >= count => {
@@ -81,7 +84,13 @@ impl Transaction<'_> {
                 let data = Payload::from_value(&RetryHint { retry_after_ms: end_ms - time_ms }).ok();
                 Err(CallError { data, ..CallError::system(SystemCode::RateLimited, message) })
             }
-            _ => Ok(()),
+            Some(_) => Ok(()),
+            None => {
+                let base = self.source.get_overlay()?.base();
+                base.has_capacity_for_rate_window()
+                    .then_some(())
+                    .ok_or_else(|| base.size_limit().create_error())
+            }
         }
     }
 

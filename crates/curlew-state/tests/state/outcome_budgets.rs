@@ -141,6 +141,16 @@ fn sessions_and_keys_of_many_subjects_stop_no_other_subject() {
 }
 
 #[test]
+fn callers_without_a_token_stop_no_callback_of_the_leader() {
+    let mut fixture = create_fixture();
+    while fixture.run_session(None, 100).is_ok() {}
+    let call = create_call(CallId::Generated(1), fixture.time_ms);
+    let call = CallOrigin { subject: None, procedure: "drivers.onOnline".into(), ..call };
+    assert!(fixture.run_call_as(&call, false, Ok(Payload::NULL)).is_err());
+    fixture.run_call_as(&call, true, Ok(Payload::NULL)).unwrap();
+}
+
+#[test]
 fn one_address_group_stops_no_other() {
     for result_bytes in [100, 4_000] {
         let mut fixture = create_fixture();

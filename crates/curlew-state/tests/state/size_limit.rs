@@ -267,3 +267,29 @@ fn derived_limit_is_that_of_the_sizing_rule() {
         assert!(get_limit(data_bytes) >= data_bytes);
     }
 }
+
+#[test]
+fn windows_of_rate_limits_stay_within_the_reserve_and_no_call_runs_uncounted() {
+    let (mut fixture, mut manifest) = (Fixture::new(), create_manifest());
+    let name = "save";
+    manifest["procedures"] = json!([{ "name": name, "kind": "mutation", "args": { "object": [] }, "access": { "roles": ["user"] } }]);
+    manifest["integrations"] = json!([[name, { "rateLimit": { "count": 5, "windowMs": 60_000 } }]]);
+    fixture.deploy(manifest, &[]).unwrap();
+    fixture.set_free_bytes(0);
+    let (max_data_bytes, limit) =
+        (fixture.drain().data_bytes(), fixture.drain().catalog().get_rate_limit(name));
+    let mut call_as = |subject_index: u32| {
+        let subject = format!("{subject_index:0200}");
+        let (subject_name, procedure) = (Some(subject.as_str().into()), name.into());
+        let call =
+            curlew_state::CallOrigin { subject: subject_name, procedure, ..fixture.create_next_call() };
+        let mut transaction = fixture.overlay.begin(fixture.time_ms);
+        let result = transaction.check_rate_limit(name, &subject, limit.unwrap());
+        transaction.commit_call(call, result.clone().map(|()| Payload::NULL));
+        assert!(fixture.drain().data_bytes() < max_data_bytes + (1 << 20) + 1_000);
+        result.err()?.system_code()
+    };
+    let codes = Vec::from_iter((0..3_000).map(&mut call_as));
+    assert_eq!((codes[2_000], codes[2_999]), (None, Some(SystemCode::StorageFull)));
+    assert_eq!([0; 5].map(call_as), [None, None, None, None, Some(SystemCode::RateLimited)]);
+}

@@ -30,7 +30,7 @@ fn start_cluster_with_arguments(node_count: usize, arguments: &[&str]) -> (Local
     (cluster, admin)
 }
 
-fn read_state_bytes(cluster: &LocalCluster, kind: &str) -> f64 {
+pub fn read_state_bytes(cluster: &LocalCluster, kind: &str) -> f64 {
     let response = create_http_client().get(format!("{}/metrics", cluster.urls()[0])).send().unwrap();
     let (text, prefix) = (response.text().unwrap(), format!("curlew_state_bytes{{kind=\"{kind}\"}} "));
     text.lines().find_map(|line| line.strip_prefix(&prefix)).map_or(0.0, |value| value.parse().unwrap())
@@ -160,9 +160,9 @@ fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
     assert!(peak_kib.parse::<u64>().unwrap() < 512 << 10, "{peak_kib} KiB");
 }
 
-/// Six of the node's interpreters count, so a top level may use 21.3 MiB.
+/// The node has 12 interpreters, so a top level may use 21.3 MiB.
 const SMALL_NODE_ARGUMENTS: [&str; 3] =
-    ["--memory-limit=256MiB", "--query-threads=2", "--speculation-threads=2"];
+    ["--memory-limit=512MiB", "--query-threads=2", "--speculation-threads=2"];
 
 fn create_source_with_buffer(size_mib: u32) -> String {
     format!(

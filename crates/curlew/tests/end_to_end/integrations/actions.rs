@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::backups::{create_bulk_command, take_backup};
+use crate::deploys::deploy_source;
+use crate::size_limits::read_state_bytes;
 
 fn create_arguments(origin: &Origin, topic: &str, mut others: Value) -> Value {
     (others["url"], others["topic"]) = (json!(origin.url), json!(topic));
@@ -224,4 +226,58 @@ fn an_https_origin_needs_a_trusted_certificate() {
     let note = fetch_note("untrusted", untrusted);
     assert_eq!((&note["status"], &note["isUncertain"]), (&json!(0), &json!(false)));
     assert_contains(&note["error"], "certificate");
+}
+
+/// `keepResponse` stores its response in a row, and the handler of `failHandler` throws, which keeps it in the task.
+const DOWNLOAD_SOURCE: &str = r#"
+import { action } from "@curlew/server";
+export const bodies = table({ id: t.serial(), text: t.string() }, { primaryKey: "id" });
+const options = { args: { url: t.string() }, request: (_, { url }) => ({ url, body: "body" }) };
+export const keepResponse = action({ ...options, handler(ctx, _, response) { ctx.db.insert(bodies, { text: response.text() }); } });
+export const failHandler = action({ ...options, retry: { maxAttempts: 1 }, handler() { throw new Error("failed"); } });
+export const schedule = mutation({ args: { url: t.string(), name: t.string(), count: t.int() }, handler(ctx, { url, name, count }) {
+  for (let index = 0; index < count; index++) ctx.tasks.schedule({ keepResponse, failHandler }[name], { url });
+} });
+export const deleteBodies = mutation({ handler(ctx) {
+  const rows = ctx.db.scan(bodies, { limit: 4 });
+  rows.forEach(({ id }) => ctx.db.delete(bodies, id));
+  return rows.length;
+} });
+"#;
+
+#[test]
+fn responses_stay_within_the_reserve_of_the_size_limit_and_requests_resume_with_capacity() {
+    const REQUEST_COUNT: usize = 40;
+    let (max_bytes, body) = (2e6 + 4.0 * (1024.0 + 32.0) * 1024.0, "x".repeat(400_000));
+    for name in ["keepResponse", "failHandler"] {
+        let (mut cluster, origin) = (prepare_cluster(1, "", &["--max-data-size=2MB"]), Origin::start());
+        cluster.start_all().unwrap();
+        deploy_source(&cluster, DOWNLOAD_SOURCE, &[]).unwrap();
+        wait_until("the limit is set", || read_state_bytes(&cluster, "data_limit") == 2e6);
+        let admin = create_caller(&cluster, "admin", "admin");
+        admin.call("schedule", json!({ "url": origin.url, "name": name, "count": REQUEST_COUNT }));
+        let answer_requests = || {
+            std::iter::from_fn(|| origin.poll_request()).map(|request| request.respond(200, &body)).count()
+        };
+        let mut answered_count = 0;
+        wait_until("the reserve is used up", || {
+            answered_count += answer_requests();
+            read_state_bytes(&cluster, "data") > max_bytes - 1.1e6
+        });
+        cluster.nodes_mut()[0].restart().unwrap();
+        cluster.wait_until_ready().unwrap();
+        answered_count += answer_requests();
+        let data_bytes = read_state_bytes(&cluster, "data");
+        assert!(data_bytes <= max_bytes && answered_count < REQUEST_COUNT / 2, "{name}: {data_bytes} bytes");
+
+        let mut row_count = 0;
+        while name == "keepResponse" && row_count < REQUEST_COUNT as u64 {
+            wait_until("another response is stored", || {
+                answer_requests();
+                let deleted_count = admin.call("deleteBodies", json!({})).as_u64().unwrap();
+                row_count += deleted_count;
+                deleted_count > 0
+            });
+        }
+    }
 }

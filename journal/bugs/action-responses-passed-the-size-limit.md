@@ -1,0 +1,35 @@
+# Responses of actions took the data past its size limit
+
+An independent model review of the design found it. With a limit of 16 MiB, 400 queued downloads left 191 MiB of data. With 3,000 downloads of 1 MB, two of three nodes of 1 GiB aborted.
+
+## Cause
+
+A response cannot be refused, because its request has had its effect. When the handler's record got `storage_full`, the leader stored the response instead, which the limit exempts. The handler then ran as a task
+and replaced the response by a row of the same size. Nothing stopped the next request. The exemption assumed an earlier admission, but queueing admits only the few bytes of the queue's entry.
+
+The same mistake let a throwing handler keep its response, let every retried attempt store its error, and wrote the windows of rate limits after the check.
+
+## Fix
+
+| Growth | Now |
+|---|---|
+| Responses | The leader claims an attempt only if responses of the greatest size to all attempts in flight would fit the limit plus a sixteenth (`Version::count_storable_responses`). That is a function of the state, so a new leader gains nothing. One action takes at most three quarters of what the others leave, and one origin three quarters of that. |
+| The error of a retried attempt | It is omitted at the limit, as a task's is. |
+| Windows of rate limits | They share that reserve. Past it, a subject without a window gets `storage_full`, because running its call uncounted would lift the rate limit. |
+
+Two designs were rejected.
+
+- **Claim nothing while the data is past the limit.** Claims themselves add a few bytes, so a queue that fills the data could stop for good although each finished action frees space. It also admits all responses in
+  flight, which is 2 GiB at the default concurrency.
+- **Stop only the actions that have had to store a response.** The leader would have to remember them, so each election would admit more, also in a loop of aborts.
+
+## Cost
+
+Small or nearly full clusters have fewer requests in flight, even if the responses are small. With nodes of 1 GiB and no data, one action has at most 99, and 75 to one origin, against 2,048 and 256. At the limit these are 6 and 5.
+256 to one origin need 470 MiB that are free or in the reserve, and 2,048 need 2.75 GiB. Once the reserve is used up, even an action that would delete data waits.
+
+The reservation binds only claims. Mutations that fill the data while requests are in flight can still add what was free when those started, so the worst case is about twice the limit.
+
+## Tests
+
+`responses_stay_within_the_reserve_of_the_size_limit_and_requests_resume_with_capacity` and `windows_of_rate_limits_stay_within_the_reserve_and_no_call_runs_uncounted`.
