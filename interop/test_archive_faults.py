@@ -257,30 +257,50 @@ def test_a_hold_survives_a_restart_of_the_node(tmp_path: Path) -> None:
     assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
 
 
+def stop_only_holder(ledger: Ledger, directory: Path) -> int:
+    """Returns a record that the archive lacks, and that only the stopped n2 has."""
+    cluster = ledger.cluster
+    with run_follower(cluster, directory) as follower:
+        follower.wait_for_text("has a new base")
+    seq = ledger.put_item()
+    write_past_retention(ledger)
+    for index in (0, 1):
+        cluster.stop_node(index, signal.SIGKILL)
+        shutil.rmtree(cluster.directory / f"n{index}")
+        cluster.start_node(index)
+        wait_until(lambda: all(map(cluster.is_ready, range(3))), "all nodes are ready")
+        assert "\ncurlew_checkpoint_installs_total 1\n" in create_session().get(f"{cluster.urls[index]}/metrics").text
+    cluster.stop_node(2, signal.SIGKILL)
+    return seq
+
+
 def test_a_node_gets_the_records_from_a_member_and_waits_for_one_that_is_down(tmp_path: Path) -> None:
     directory, target = tmp_path / "archive", str(tmp_path / "archive")
     with run_ledger(tmp_path, 3) as ledger:
-        cluster = ledger.cluster
-        with run_follower(cluster, directory) as follower:
-            follower.wait_for_text("has a new base")
-        seq = ledger.put_item()
-        write_past_retention(ledger)
-        # Only n2 keeps the record. The others get a checkpoint.
-        for index in (0, 1):
-            cluster.stop_node(index, signal.SIGKILL)
-            shutil.rmtree(cluster.directory / f"n{index}")
-            cluster.start_node(index)
-            wait_until(lambda: all(map(cluster.is_ready, range(3))), "all nodes are ready")
-            assert (
-                "\ncurlew_checkpoint_installs_total 1\n" in create_session().get(f"{cluster.urls[index]}/metrics").text
-            )
-        cluster.stop_node(2, signal.SIGKILL)
-        last_seq = ledger.put_item()
-        with run_follower(cluster, directory, cluster.urls[0]) as follower:
+        seq, last_seq = stop_only_holder(ledger, directory), ledger.put_item()
+        with run_follower(ledger.cluster, directory, ledger.cluster.urls[0]) as follower:
             follower.wait_for_text("n2 has not said whether it has record")
-            cluster.start_node(2)
+            ledger.cluster.start_node(2)
             wait_for_archive(target, last_seq)
     assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="known issue: an ended timeline is never extended")
+def test_a_member_that_returns_after_the_next_timeline_has_begun_fills_the_gap(tmp_path: Path) -> None:
+    directory = tmp_path / "archive"
+    with run_ledger(tmp_path, 3) as ledger:
+        seq = stop_only_holder(ledger, directory)
+        with run_follower(ledger.cluster, directory, ledger.cluster.urls[0]) as follower:
+            follower.wait_for_text("n2 has not said whether it has record")
+            follower.wait_for_text("timeline 1 ends")
+            follower.wait_for_text("timeline 2 has a new base")
+        ledger.cluster.start_node(2)
+        wait_until(lambda: ledger.cluster.is_ready(2), "n2 is ready")
+        ledger.cluster.run_command("backup", directory)
+    result = run_offline("export", "items", f"--from-backup={directory}", f"--until={seq}")
+    if "does not cover" in result.stderr:
+        raise LookupError(result.stderr)
+    assert parse_items(result.stdout) == ledger.compute_items(seq)
 
 
 def test_a_backup_of_an_older_cluster_version_gets_no_batches(tmp_path: Path) -> None:
