@@ -75,8 +75,15 @@ const MAX_CATCH_UP_COUNT: u64 = 4;
 
 #[derive(Clone, Copy, Debug)]
 enum Handler {
-    ExpireJob { job: usize },
-    Tick { zone: usize, every_ms: u64, failure_count: u32 },
+    ExpireJob {
+        job: usize,
+    },
+    /// It does not recur if `every_ms` is 0.
+    Tick {
+        zone: usize,
+        every_ms: u64,
+        failure_count: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -239,13 +246,14 @@ impl Model {
             rows.jobs.iter_mut().flatten().for_each(|job| job.1 = DEFAULT_PRIORITY);
         }
         if std::mem::replace(&mut rows.version, version) != version {
-            self.tasks.remove(SWEEP_KEY);
-            if version.is_multiple_of(2) {
-                let every_ms = version as u64 / 2 * CRON_INTERVAL_MS;
-                let handler = Handler::Tick { zone: 0, every_ms, failure_count: 0 };
-                self.tasks
-                    .insert(SWEEP_KEY.into(), Task::new(handler, time_ms - time_ms % every_ms + every_ms));
-            }
+            let every_ms = if version.is_multiple_of(2) { version as u64 / 2 * CRON_INTERVAL_MS } else { 0 };
+            let handler = Handler::Tick { zone: 0, every_ms, failure_count: 0 };
+            // An occurrence that is already due still runs, and the new schedule starts after it.
+            let task = match self.tasks.remove(SWEEP_KEY).filter(|task| task.due_ms <= time_ms) {
+                Some(task) => Some(Task { handler, ..task }),
+                None => (every_ms > 0).then(|| Task::new(handler, time_ms - time_ms % every_ms + every_ms)),
+            };
+            self.tasks.extend(task.map(|task| (SWEEP_KEY.into(), task)));
         }
         Ok(None)
     }
@@ -287,11 +295,13 @@ impl Model {
             let backoff_ms = BACKOFF_MS << (task.attempt - 1);
             let run_at_ms = find_run_time_ms(backoff_ms, (previous_time_ms, time_ms)) + backoff_ms;
             self.tasks.insert(key.to_owned(), Task { run_at_ms, attempt: task.attempt + 1, ..task });
-        } else if let Handler::Tick { every_ms, .. } = task.handler {
+        } else if let Handler::Tick { every_ms: every_ms @ 1.., .. } = task.handler {
+            // A cron occurrence that a deploy kept need not be on the new schedule.
+            let origin_ms = task.due_ms - if key == SWEEP_KEY { task.due_ms % every_ms } else { 0 };
             // One that came due in that span, and is only a few occurrences behind, may skip none.
-            let count_intervals = |time_ms: u64| time_ms.saturating_sub(task.due_ms) / every_ms;
+            let count_intervals = |time_ms: u64| time_ms.saturating_sub(origin_ms) / every_ms;
             let own_count = count_intervals(task.run_at_ms);
-            let is_catching_up = next_run_at_ms == Some(task.due_ms + (own_count + 1) * every_ms)
+            let is_catching_up = next_run_at_ms == Some(origin_ms + (own_count + 1) * every_ms)
                 && delayed_period_ms
                     .is_some_and(|(start_ms, end_ms)| (start_ms..=end_ms).contains(&task.run_at_ms))
                 && count_intervals(start_range_ms.0) < own_count + MAX_CATCH_UP_COUNT;
@@ -300,8 +310,7 @@ impl Model {
             } else {
                 count_intervals(find_run_time_ms(every_ms, start_range_ms))
             };
-            self.tasks
-                .insert(key.to_owned(), Task::new(task.handler, task.due_ms + interval_count * every_ms));
+            self.tasks.insert(key.to_owned(), Task::new(task.handler, origin_ms + interval_count * every_ms));
         }
         (result.map(|_| Some(Value::Null)), interval_count > 1)
     }
