@@ -58,4 +58,6 @@ The last case took four attempts, although the counted bytes never passed their 
 
 The first two guesses were mostly wrong. Most of the memory is a fixed cost of threads: a run with only 5 MB of responses reached 178 MB. The likely cause is that the allocator keeps a huge page
 for each size class that a thread has used, which was not confirmed with a heap profile. So a link now counts as 32 MiB instead of 16. Eight links still passed the limit in one run of two, so the first 96 MiB do not count, and that node accepts 5.
+
+A [later measurement](bugs/huge-pages-doubled-a-small-node.md) confirmed that huge pages were the cause.
 Serving these links from a fixed pool of threads would lift the limit. It was not built, because their readers block while they verify tokens.

@@ -18,7 +18,7 @@ A crashing thread already reports the id of its work to the peers. Now these hav
 A recurring task in which a node crashed is now failed until `curlew task retry`. Postponing its next occurrence by ten minutes would only have stopped the nodes more slowly.
 
 A query's id includes the subject. Without it, a crash that an innocent query merely witnessed, such as a failed allocation, would refuse that query to everyone. So a query
-that crashes for every caller still stops one node for each. A crash in a gateway's own threads, in applying a record or in `curlew verify` blames nothing. None has a known trigger.
+that crashes for every caller still stops one node for each.
 
 ## Cost and tests
 
@@ -27,15 +27,35 @@ One hash of each query's arguments, and one of each mutation's id. A recurring t
 `faults::procedures::a_query_in_which_a_node_crashed_does_not_run_on_the_next_node` and `tests::blamed_reads` in `curlew-replica`.
 `blamed_tasks_commit_as_failures_without_running` asserted that the next occurrence runs, which is the bug. It now asserts the opposite, and so does the simulator's model.
 
-## Open: gateway threads, applying and `verify`
+## Gateway threads and `verify`
 
-No fix was built, in two reviews. An id alone would make the tests below pass and stop no crash:
+Two reviews built no fix for these, because an id alone stops no crash: all nodes hashed at once, and a retry differs in its bytes. No input is known to crash either, so the tests inject the blame.
 
-- **The applier.** Every node applies a record once it commits, so they crash together. Refusing it afterwards would lose a committed record, and the later ones were computed on top of it.
-- **`verify`.** All nodes hash at once, before any could warn another, so blame would only refuse a second run on a cluster that has already stopped. One node would have to hash first while the others keep their versions
-  pinned, past today's 10 s. That needs new peer messages, and doubles the time of every `verify` and of the memory that its old version holds.
-- **A gateway thread** may crash before it has parsed what would identify the request, and a retry differs in its bytes: the WebSocket mask, the request id, the token. The only stable id is the client's address,
-  which behind a proxy would refuse everybody. A standalone gateway also has no channel to the other gateways.
+**`verify`.** The node that gets the request now hashes first. Meanwhile it repeats the existing message "still hashing" to the others, which keeps their versions pinned. A crash then stops that node alone, and for ten minutes
+every node refuses to hash. The threads of a parallel run inherit their caller's id. A member of 0.4.0 would unpin after 10 s, so the members still hash together at cluster version 1.
 
-No input is known to crash any of them, so three tests that are expected to fail check only for an id of the running work:
-`the_hash_of_a_verification_runs_as_work_that_a_crash_blames`, `a_crash_in_the_applier_names_its_work` and `a_gateway_handles_a_request_as_work_that_a_crash_blames`.
+**A node's gateway** (`curlew-gateway/src/crash_guard.rs`) names each input by what its retry repeats:
+
+| Input | Its id |
+|---|---|
+| An HTTP request | Path, query, `Authorization` and `Content-Length` |
+| A WebSocket message of over 128 bytes, while it is decoded | Subject and unmasked bytes |
+| A decoded frame | Subject, and the token, or the name, arguments and rooms |
+| A token on a token thread | The token |
+
+A blamed input gets `unavailable` with the outcome `unknown`, since an earlier attempt may have committed. On a WebSocket that closes the connection.
+
+The client's address and its subject were both rejected as ids. The likeliest crash is a failed allocation, which some innocent request witnesses, and they would then refuse a whole proxy or a whole backend on every node.
+For the same reason, probes, pings and the request that opens a WebSocket have no id.
+
+The costs: `verify` takes twice as long and pins its version for that time. A node's gateway hashes each frame once or twice. A client library whose frame is blamed reconnects until the blame ends, and its other calls wait.
+
+Tests: `crashes` in `curlew-gateway`, `crash_report` in `curlew-node`, `a_verification_does_not_hash_again_after_a_crash_in_its_hash` and `router::verification` in `curlew-replica`.
+
+## Open
+
+- **The applier cannot be fixed by blame.** A record is applied only after it has committed, so its caller may have been answered, and later records were computed on top of it. A node that skips it has lost a
+  committed write and has another state than a node that applied it. A node that refuses to go on has stopped. Applying on one node before the commit would need a second copy of the state to roll back to, and would put the
+  apply into every write's latency. Test: `a_crash_in_the_applier_names_its_work`.
+- **A gateway's work outside one client's input** has no id: a node's answer, an event's fan-out, a timer, a TLS handshake, the parsing of an HTTP head. An event reaches all gateways at once, before any could warn another, and the
+  others have nothing that a retry repeats. A standalone gateway has no peers to warn. Test: `the_answer_to_a_call_is_handled_as_an_input_that_a_crash_blames`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use curlew_types::NodeName;
 use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
 
-use crate::{CertificateStore, OriginPattern, TokenVerifier};
+use crate::{CertificateStore, CrashGuard, OriginPattern, TokenVerifier};
 
 /// The default of [`GatewayConfig::link_window_bytes`].
 pub const DEFAULT_LINK_WINDOW_BYTES: u64 = curlew_protocol::flow_control::REQUEST_WINDOW_BYTES;
@@ -37,6 +37,8 @@ pub struct GatewayConfig {
     pub zone: Option<Arc<str>>,
     /// Verifies clients' tokens.
     pub tokens: TokenVerifier,
+    /// Refuses the inputs in which a node has crashed.
+    pub crash_guard: CrashGuard,
     /// The origins of the web pages that may use the gateway, besides its own.
     pub allowed_origins: Vec<OriginPattern>,
     /// The nodes to use.
@@ -122,6 +124,7 @@ impl GatewayConfig {
             name,
             zone: None,
             tokens,
+            crash_guard: CrashGuard::default(),
             allowed_origins: Vec::new(),
             topology,
             certificates: None,

@@ -38,7 +38,8 @@ struct DelegatedClaims {
 
 /// Verifies `token` for such a gateway, and returns the identity that the gateway is to use.
 pub fn delegate_token(tokens: &TokenVerifier, token: String, now_ms: u64) -> Result<Identity, CallError> {
-    let Identity { auth, expires_ms, key_fingerprint } = refuse_admin(tokens.verify(&token, now_ms)?)?;
+    let Identity { auth, expires_ms, key_fingerprint } =
+        refuse_admin(tokens.verify_delegated_token(&token, now_ms, Duration::MAX)?)?;
     let claims = Payload::from_value(&DelegatedClaims { token, iat_ms: auth.get_issue_time_ms() });
     let claims = claims.map_err(|_| create_invalid_token_error("its issue time is out of range"))?;
     Ok(Identity { auth: Arc::new(Auth { claims, ..Auth::clone(&auth) }), expires_ms, key_fingerprint })
@@ -187,7 +188,7 @@ fn restore_auth_within(
             .claims
             .to_value()
             .map_err(|_| create_invalid_token_error("the gateway did not forward it"))?;
-        let result = tokens.verify_within(&claims.token, now_ms, timeout);
+        let result = tokens.verify_delegated_token(&claims.token, now_ms, timeout);
         let identity = refuse_admin(result.map_err(report_removed_key)?)?;
         // The gateway has waited for the issue time by its own estimate of the cluster time.
         tokens.get_activation_delay(&identity, now_ms, MAX_ACTIVATION_DELAY)?;

@@ -173,17 +173,23 @@ impl TokenVerifier {
     /// Verifies `token` at this process's Unix time `now_ms`, or at the cluster time if that is later. It blocks if
     /// the authority does.
     pub fn verify(&self, token: &str, now_ms: u64) -> Result<Identity, CallError> {
-        self.verify_within(token, now_ms, Duration::MAX)
+        self.verify_at(token, self.get_token_time_ms(now_ms), Duration::MAX)
     }
 
-    /// Like [`Self::verify`], and waits at most `timeout` for a login service.
-    pub(crate) fn verify_within(
+    /// Verifies `token` for another gateway, and waits at most `timeout` for a login service. That gateway has applied
+    /// its own clock and cannot leave the leader, so the Unix time `now_ms` counts only until cluster time is known.
+    pub(crate) fn verify_delegated_token(
         &self,
         token: &str,
         now_ms: u64,
         timeout: Duration,
     ) -> Result<Identity, CallError> {
-        self.verify_at(token, self.get_token_time_ms(now_ms), timeout)
+        let ClusterTime { recorded_ms, lead_ms } = &*self.cluster_time;
+        let time_ms = match lead_ms.load(Ordering::Relaxed) {
+            UNKNOWN_LEAD_MS => now_ms,
+            lead_ms => now_ms.saturating_add_signed(lead_ms).max(recorded_ms.load(Ordering::Relaxed)),
+        };
+        self.verify_at(token, time_ms, timeout)
     }
 
     fn verify_at(&self, token: &str, time_ms: u64, timeout: Duration) -> Result<Identity, CallError> {

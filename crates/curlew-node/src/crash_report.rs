@@ -76,12 +76,14 @@ mod tests {
 
     use curlew_gateway::token::Identity;
     use curlew_gateway::{
-        Connector, Gateway, GatewayConfig, GatewaySink, LinkSender, LinkTarget, TokenAuthority,
-        TokenVerifier, Topology,
+        Connector, CrashGuard, CrashRegistry, Gateway, GatewayConfig, GatewaySink, LinkSender, LinkTarget,
+        TokenAuthority, TokenVerifier, Topology,
     };
     use curlew_protocol::link::LinkRequest;
     use curlew_replica::WorkId;
     use curlew_types::{CallError, ClusterSecret, SystemCode};
+
+    use crate::blamed_inputs::BlamedInputs;
 
     struct SilentNode;
 
@@ -110,13 +112,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a crash in a gateway thread blames no request")]
     fn a_gateway_handles_a_request_as_work_that_a_crash_blames() {
         let (sender, work_ids) = mpsc::channel();
+        let blamed_inputs = Arc::new(BlamedInputs::new(std::time::Instant::now()));
         let tokens =
             TokenVerifier::new(ClusterSecret::generate([7; 32]), Some(Arc::new(WorkReporter(sender))));
         let config = GatewayConfig {
             shard_count: 1,
+            crash_guard: CrashGuard::new(blamed_inputs.clone()),
             ..GatewayConfig::new("gateway".into(), tokens, Topology::Embedded)
         };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -126,6 +129,15 @@ mod tests {
         let headers = "Host: test\r\nAuthorization: Bearer eyJhbGciOiJSUzI1NiJ9.e30.AA\r\nContent-Length: 2";
         write!(stream, "POST /v1/call/save HTTP/1.1\r\n{headers}\r\n\r\n{{}}").unwrap();
         let work_id = work_ids.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
-        assert!(work_id.is_some(), "known issue: a crash in a gateway thread blames no request");
+        let work_id = work_id.expect("the token's verification has an id");
+        assert!(!blamed_inputs.is_blamed(work_id.0));
+        blamed_inputs.add_blame(work_id);
+        assert!(blamed_inputs.is_blamed(work_id.0) && !blamed_inputs.is_blamed(!work_id.0));
+    }
+
+    #[test]
+    fn the_threads_of_a_parallel_run_have_the_work_of_its_caller() {
+        WorkId::replace_running(Some(WorkId(7)));
+        crate::run_parallel(4, &|_| assert_eq!(WorkId::get_running(), Some(WorkId(7))));
     }
 }

@@ -20,6 +20,7 @@ use curlew_script::Compiler;
 use curlew_types::NodeName;
 use parking_lot::RwLock;
 
+use crate::blamed_inputs::BlamedInputs;
 use crate::egress::Egress;
 use crate::heap_reserve::HeapReserve;
 use crate::link_ends::LinkEnds;
@@ -27,6 +28,7 @@ use crate::link_poller::LinkPoller;
 use crate::mailbox::Mailbox;
 use crate::metrics::NodeMetrics;
 use crate::shared_machine::SharedMachine;
+use crate::top_level_budgets::TopLevelBudgets;
 use crate::transport::{Lane, OutgoingMessage, PeerTransport};
 
 /// What the main thread waits for.
@@ -90,6 +92,8 @@ pub(crate) struct Dispatcher {
     pub poller: LinkPoller,
     pub heap_reserve: HeapReserve,
     pub compiler: Arc<Compiler>,
+    pub top_level_budgets: TopLevelBudgets,
+    pub blamed_inputs: Arc<BlamedInputs>,
     /// Set once the disk has been read. Until then the node exchanges nothing with its peers.
     pub transport: OnceLock<PeerTransport>,
     /// Set before the integrations machine starts.
@@ -105,6 +109,7 @@ impl Dispatcher {
         receiver: LinkReceiver,
         poller: LinkPoller,
         compiler: Arc<Compiler>,
+        top_level_budgets: TopLevelBudgets,
     ) -> Self {
         let started_at = Instant::now();
         Self {
@@ -119,6 +124,8 @@ impl Dispatcher {
             receiver,
             poller,
             compiler,
+            top_level_budgets,
+            blamed_inputs: Arc::new(BlamedInputs::new(started_at)),
             heap_reserve: HeapReserve::default(),
             transport: OnceLock::new(),
             egress: OnceLock::new(),
@@ -228,6 +235,7 @@ impl Dispatcher {
             Delivery::Output(output) => _ = self.deliver_output(output, &mut pending),
             Delivery::DeferredRouterInput(input) => self.router.mailbox.send(input),
             Delivery::QueryBlame(id) => {
+                self.blamed_inputs.add_blame(id);
                 self.receiver.get_query_queue().add_blame(self.read_clocks().monotonic, id)
             }
             Delivery::LinkResponses(link, responses) => {

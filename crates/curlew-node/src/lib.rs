@@ -1,5 +1,6 @@
 //! One node's process: threads, the real disk and the peer transport around a replica.
 
+mod blamed_inputs;
 mod connector;
 #[cfg(target_os = "linux")]
 mod core_reservation;
@@ -35,6 +36,7 @@ mod shared_machine;
 mod spawn;
 mod tls;
 mod token_checks;
+mod top_level_budgets;
 pub mod transport;
 mod workers;
 

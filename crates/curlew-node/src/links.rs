@@ -125,7 +125,11 @@ pub(crate) fn serve_remote_link(
             }
         }
         Purpose::TokenChecks => {
-            budget.serve_connection(connection, |connection| serve_token_checks(tokens, budget, connection))
+            let is_serving =
+                || dispatcher.receiver.get_serving_version(dispatcher.read_clocks().monotonic).is_some();
+            budget.serve_connection(connection, |connection| {
+                serve_token_checks(tokens, budget, is_serving, connection)
+            })
         }
         _ => budget.serve_connection(connection, |connection| {
             serve_restricted_link(dispatcher, tokens, budget, connection)

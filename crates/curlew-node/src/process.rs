@@ -7,9 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use curlew_gateway::core::SharedEpoch;
-use curlew_gateway::{Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology};
+use curlew_gateway::{
+    CrashGuard, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology,
+};
 use curlew_replica::{
-    CommittedLog, Integrations, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, boot_from_disk,
+    CommittedLog, Integrations, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, WorkId,
+    boot_from_disk,
 };
 use curlew_types::ClusterSecret;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -38,6 +41,7 @@ use crate::shared_machine::spawn_shared_machine;
 use crate::spawn::spawn_thread;
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
+use crate::top_level_budgets::TopLevelBudgets;
 use crate::transport::{PeerTransport, TransportConfig};
 use crate::workers::{spawn_inspector, spawn_subscriptions, spawn_workers};
 use crate::{GatewayOptions, NodeOptions};
@@ -45,6 +49,9 @@ use crate::{GatewayOptions, NodeOptions};
 /// A gateway's pools get the process's memory divided by these. A node needs most of it for its data.
 const EMBEDDED_GATEWAY_MEMORY_DIVISOR: u64 = 8;
 const STANDALONE_GATEWAY_MEMORY_DIVISOR: u64 = 2;
+
+/// A node with less memory uses no huge pages. Its threads fill them so sparsely that they double its resident size.
+const MIN_HUGE_PAGE_MEMORY_BYTES: u64 = 2 << 30;
 
 /// How long a killed predecessor may take to release the data directory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,6 +71,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     curlew_btree::set_hash_seed(rand::random());
     let config = options.create_replica_config()?;
     let metrics = prepare_process(&options.server)?;
+    if config.size_limit.memory_bytes < MIN_HUGE_PAGE_MEMORY_BYTES {
+        disable_huge_pages();
+    }
     let secret = read_secret(&options.server.secret_file, ClusterSecret::parse)?;
     let tokens = TokenVerifier::new(secret.clone(), LoginServices::start(&options.server.login)?);
     let environment_file = EnvironmentFile::load(&options)?;
@@ -88,6 +98,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         router.get_receiver(),
         LinkPoller::new()?,
         curlew_script::Compiler::new(!options.no_compile),
+        TopLevelBudgets::new(&config),
     ));
     spawn_shared_machine("router", router, |dispatcher| &dispatcher.router, &dispatcher);
     spawn_inspector(&dispatcher, run_parallel);
@@ -151,10 +162,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     let metrics = prepare_process(&options.server)?;
     let secret = read_secret(&options.server.secret_file, ClusterSecret::parse_for_gateway)?;
     // The allocator asks for huge pages, which suit a node's rows. Here they triple the memory per connection.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
-        tracing::warn!(%error, "cannot disable transparent huge pages");
-    }
+    disable_huge_pages();
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let transport_config = TransportConfig::new(options.name, secret.clone());
     let addresses: Vec<_> = options.nodes.into_iter().map(Arc::from).collect();
@@ -203,6 +211,13 @@ fn prepare_process(options: &ServerOptions) -> io::Result<Metrics> {
     Ok(metrics)
 }
 
+fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
+}
+
 fn bind_socket(address: &str) -> Result<TcpListener, NodeError> {
     TcpListener::bind(address).map_err(|reason| NodeError::Listen { address: address.to_owned(), reason })
 }
@@ -233,6 +248,8 @@ fn start_gateway(
         shared_epoch: Arc::new(
             epoch_files.map(|files| SharedEpoch::with_store(Box::new(files))).unwrap_or_default(),
         ),
+        crash_guard: (connector.local_node.as_ref())
+            .map_or_else(CrashGuard::default, |node| CrashGuard::new(Arc::clone(&node.blamed_inputs) as _)),
         allows_io_uring: !options.no_io_uring,
         ..config
     };
@@ -298,9 +315,10 @@ fn start_storage_machines(
 }
 
 /// Calls `run` with each index below `count`, on all cores.
-/// Its threads have the lowest priority, so that loading or hashing the state delays no commit.
+/// Its threads have the lowest priority, so that loading or hashing the state delays no commit. A crash of one
+/// blames the caller's work.
 pub fn run_parallel(count: usize, run: &(dyn Fn(usize) + Sync)) {
-    let next_index = AtomicUsize::new(0);
+    let (next_index, work_id) = (AtomicUsize::new(0), WorkId::get_running());
     let take_index = || Some(next_index.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < count);
     std::thread::scope(|scope| {
         for _ in 0..count.min(count_cores()) {
@@ -308,6 +326,7 @@ pub fn run_parallel(count: usize, run: &(dyn Fn(usize) + Sync)) {
                 // Only Linux gives each thread a priority of its own. A failure costs latency, and nothing else.
                 #[cfg(target_os = "linux")]
                 let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), LOWEST_PRIORITY);
+                WorkId::replace_running(work_id);
                 std::iter::from_fn(take_index).for_each(run);
             });
         }

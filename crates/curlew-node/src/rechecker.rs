@@ -48,6 +48,7 @@ pub(crate) fn spawn_rechecker(dispatcher: &Arc<Dispatcher>, Metrics { public, ..
     dispatcher.wake_threads(
         dispatcher.deliver_input(Output::Router(RouterInput::SetCompiler(Arc::clone(&compiler)))),
     );
+    let budget = Arc::clone(&dispatcher.top_level_budgets.workers);
     compiler.set_sampler(move |call| {
         // The call has not committed yet, so on this version it usually takes the same path.
         if let Some(version) = dispatcher.receiver.get_serving_version(dispatcher.read_clocks().monotonic) {
@@ -56,8 +57,10 @@ pub(crate) fn spawn_rechecker(dispatcher: &Arc<Dispatcher>, Metrics { public, ..
     });
     spawn_thread("rechecker", move || {
         mark_query_thread();
-        let (mut interpreter, mut idle_until) =
-            (Interpreter::with_compiler(SilentHost, Arc::clone(&compiler)), Instant::now());
+        let (mut interpreter, mut idle_until) = (
+            Interpreter::with_compiler(SilentHost, Arc::clone(&compiler)).with_top_level_budget(budget),
+            Instant::now(),
+        );
         loop {
             let RunCounts { compiled, bailed_out, quickjs } = compiler.count_runs();
             for (engine, count) in [("compiled", compiled), ("bailed_out", bailed_out), ("quickjs", quickjs)]

@@ -32,13 +32,31 @@ const MAX_ADDRESS_COUNT: usize = 64;
 /// How often a node is asked whether the keys of the gateway's tokens are still accepted.
 const KEY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long a node that does not serve keeps a token, in case it is only in an election.
+const MAX_SERVING_WAIT: Duration = Duration::from_secs(2);
+const SERVING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
 type TokenResult = Result<Identity, CallError>;
 
-/// Serves the node's end until it closes.
-pub(crate) fn serve_token_checks(tokens: &TokenVerifier, budget: &CredentialBudget, connection: Connection) {
+/// Serves the node's end until it closes. A node that does not serve may have been removed and have missed a change of
+/// the keys, so it gives no result, and the gateway asks another.
+pub(crate) fn serve_token_checks(
+    tokens: &TokenVerifier,
+    budget: &CredentialBudget,
+    is_serving: impl Fn() -> bool,
+    connection: Connection,
+) {
     let sender = connection.get_sender();
     budget.receive_bytes(connection, |mut bytes| {
         let token = curlew_protocol::wire::take_message(&mut bytes)?;
+        let deadline = Instant::now() + MAX_SERVING_WAIT;
+        while !is_serving() {
+            if Instant::now() >= deadline {
+                sender.close();
+                return Ok(());
+            }
+            std::thread::sleep(SERVING_CHECK_INTERVAL);
+        }
         send_messages::<TokenResult>(&sender, &[delegate_token(tokens, token, read_unix_time_ms())]);
         Ok(())
     });
@@ -289,6 +307,22 @@ mod tests {
         authority.learned_addresses.lock().clear();
         authority.record_address(start_refusing_node("second", usize::MAX));
         assert_eq!(&*verify_for_code(&authority), "second");
+    }
+
+    #[test]
+    fn a_token_goes_to_another_node_when_its_node_stops_serving() {
+        let is_serving = Arc::new(std::sync::atomic::AtomicBool::new(true));
+        let (shared_flag, tokens) =
+            (Arc::clone(&is_serving), TokenVerifier::new(create_config().secret, None));
+        let address = start_node(create_config(), move |connection| {
+            let is_serving = || shared_flag.load(Ordering::Relaxed);
+            serve_token_checks(&tokens, &CredentialBudget::new(0), is_serving, connection);
+        });
+        let authority = NodeAuthority::new(create_config(), vec![address]);
+        assert_eq!(&*verify_for_code(&authority), "invalid_token");
+        is_serving.store(false, Ordering::Relaxed);
+        authority.record_address(start_refusing_node("member", usize::MAX));
+        assert_eq!(&*verify_for_code(&authority), "member");
     }
 
     #[test]

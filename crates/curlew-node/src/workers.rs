@@ -34,8 +34,10 @@ pub(crate) fn spawn_workers(
         mark_executor_thread();
         #[cfg(target_os = "linux")]
         crate::core_reservation::spawn_core_reservation();
-        let mut executor =
-            Executor::new(create_interpreter(dispatcher, Some(PreciseClock::start()), None), rand::random());
+        let host = WorkerHost { clock: Some(PreciseClock::start()), log_gate: None };
+        let interpreter = Interpreter::with_compiler(host, Arc::clone(&dispatcher.compiler))
+            .with_top_level_budget(Arc::clone(&dispatcher.top_level_budgets.executor));
+        let mut executor = Executor::new(Rc::new(RefCell::new(interpreter)), rand::random());
         executor.set_step_time(Executor::STEP_TIME);
         executor.enable_speculation(SpeculationConfig::for_workers(speculation_thread_count));
         run_machine(executor, &dispatcher.mailboxes.executor, MAX_EXECUTOR_INPUTS_PER_STEP, dispatcher);
@@ -108,10 +110,11 @@ fn create_interpreter(
     clock: Option<PreciseClock>,
     log_gate: Option<Rc<LogGate>>,
 ) -> SharedInterpreter {
-    Rc::new(RefCell::new(Interpreter::with_compiler(
-        WorkerHost { clock, log_gate },
-        Arc::clone(&dispatcher.compiler),
-    )))
+    let interpreter =
+        Interpreter::with_compiler(WorkerHost { clock, log_gate }, Arc::clone(&dispatcher.compiler));
+    Rc::new(RefCell::new(
+        interpreter.with_top_level_budget(Arc::clone(&dispatcher.top_level_budgets.workers)),
+    ))
 }
 
 /// Measures a limit of a few milliseconds, for which the steps of [`read_running_time`] are too long. Like

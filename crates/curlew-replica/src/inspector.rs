@@ -70,11 +70,12 @@ impl StateMachine for Inspector {
         self.blamed_work.remove_expired(now.monotonic);
         match input {
             InspectorInput::ComputeHash(version) => {
-                outbox.push(Output::Router(RouterInput::HashComputed(
-                    version.cursor(),
-                    version.compute_hash_in_parallel(self.run_parallel),
-                    version.compute_event_hashes(self.run_parallel),
-                )));
+                let compute_hashes = || {
+                    let hash = version.compute_hash_in_parallel(self.run_parallel);
+                    Ok((hash, version.compute_event_hashes(self.run_parallel)))
+                };
+                let result = self.blamed_work.run_unless_blamed(WorkId::from_hash("verify"), compute_hashes);
+                outbox.push(Output::Router(RouterInput::HashComputed(version.cursor(), result)));
             }
             InspectorInput::FormatLog { address, query, version, batches } => {
                 outbox.finish_admin(address, query.format_page(&version, &batches, &self.blamed_work));

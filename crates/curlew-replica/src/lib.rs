@@ -59,7 +59,7 @@ pub use config::{LOG_MEMORY_BYTES, ReplicaConfig};
 pub use dispatch::{Delivery, dispatch_outputs};
 pub use driver::{AdminOperation, Driver, DriverInput};
 pub use executor::{
-    BLAME_RETENTION, Executor, ExecutorInput, LogGate, Permit, SlowResult, SpeculationConfig,
+    BLAME_RETENTION, BlamedWork, Executor, ExecutorInput, LogGate, Permit, SlowResult, SpeculationConfig,
     SpeculationCounts, SpeculationJob, SpeculationWorker, WorkId,
 };
 pub use export::{read_row_page, summarize_tables};

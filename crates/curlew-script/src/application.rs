@@ -292,6 +292,10 @@ impl EvaluatedBundle {
         Ok(Self { runtime, prelude, application, dump_root })
     }
 
+    pub(crate) fn get_used_bytes(&self) -> usize {
+        self.runtime.get_used_bytes()
+    }
+
     /// Returns the compiler's input. After `None`, the runtime must not be used.
     pub(crate) fn dump_heap(&mut self, host: &dyn Host) -> Option<Vec<u8>> {
         let root = self.dump_root;

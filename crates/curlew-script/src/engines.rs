@@ -12,6 +12,7 @@ use crate::application::{Application, EvaluatedBundle};
 use crate::bindings::PUBLISH_EXPORT;
 use crate::compiled::{CompiledEngine, Compiler, RunCounters, SampledCall};
 use crate::invocation::{EngineChoice, Entry, Invocation, Run};
+use crate::top_level_budget::TopLevelPermit;
 
 /// What the engines of all of an interpreter's bundles share.
 pub(crate) struct Services {
@@ -23,6 +24,8 @@ pub(crate) struct Services {
 pub(crate) struct Engines {
     pub(crate) quickjs: Application,
     compiled: Option<CompiledEngine>,
+    /// It is dropped after the memory that it covers.
+    pub(crate) permit: TopLevelPermit,
 }
 
 impl Engines {
@@ -32,9 +35,12 @@ impl Engines {
         bundle: &Arc<Bundle>,
         catalog: &Arc<Catalog>,
         evaluated: Option<EvaluatedBundle>,
+        mut permit: TopLevelPermit,
     ) -> Result<Self, CallError> {
         let evaluate = || EvaluatedBundle::evaluate_stored(host, bundle);
-        let mut evaluated = Some(evaluated.map_or_else(evaluate, Ok)?);
+        let evaluated = evaluated.map_or_else(evaluate, Ok)?;
+        permit.set_size(evaluated.get_used_bytes());
+        let mut evaluated = Some(evaluated);
         let dump_heap = || {
             let dump = evaluated.as_mut()?.dump_heap(&**host);
             // The failure may have been a crash of the engine.
@@ -46,6 +52,7 @@ impl Engines {
         Ok(Self {
             quickjs: Application::load(host, bundle, catalog, evaluated.map_or_else(evaluate, Ok)?)?,
             compiled: program.map(|program| CompiledEngine::new(program, catalog)),
+            permit,
         })
     }
 

@@ -12,6 +12,7 @@ use curlew_types::{
 };
 
 use crate::Host;
+use crate::TopLevelBudget;
 use crate::application::{self, EvaluatedBundle};
 use crate::bindings::PUBLISH_EXPORT;
 use crate::callbacks::{InternalCall, is_internal_call, record_denial};
@@ -32,6 +33,7 @@ pub struct Interpreter {
     services: Services,
     /// The most recently loaded one is first.
     applications: Vec<Engines>,
+    top_level_budget: Arc<TopLevelBudget>,
     /// The last described bundle and its hash. Writes wait while a leader runs a top level, so it runs it once.
     described: Option<(u128, EvaluatedBundle)>,
     /// No call runs past it. It is `Duration::MAX` outside [`Self::run_with_shared_limit`].
@@ -55,10 +57,17 @@ impl Interpreter {
                 compiler,
             },
             applications: Vec::new(),
+            top_level_budget: TopLevelBudget::new(usize::MAX, usize::MAX),
             described: None,
             shared_deadline: Duration::MAX,
             time_limit: CALL_TIME_LIMIT,
         }
+    }
+
+    /// Makes the bundles that it loads count against `budget`.
+    #[must_use]
+    pub fn with_top_level_budget(self, budget: Arc<TopLevelBudget>) -> Self {
+        Self { top_level_budget: budget, ..self }
     }
 
     /// Runs `run`, whose calls must together end within one and a half times the limit of one. Without that, a
@@ -71,6 +80,7 @@ impl Interpreter {
         let result = run(self);
         let deadline = self.compute_deadline();
         self.shared_deadline = Duration::MAX;
+        self.unload_overflow();
         deadline.map(|_| result)
     }
 
@@ -147,7 +157,11 @@ impl Interpreter {
 
     /// Loads the bundle of `version`, if it has one, so that its first call does not wait for that.
     pub fn load_bundle(&mut self, version: &Version) -> Result<(), CallError> {
-        version.bundle().map_or(Ok(()), |bundle| self.find_application(bundle, version.catalog()).map(drop))
+        version
+            .bundle()
+            .map_or(Ok(()), |bundle| self.find_application(bundle, version.catalog()).map(drop))?;
+        self.unload_overflow();
+        Ok(())
     }
 
     /// Runs the access function of `procedure` unless the caller is an admin, then its handler, and checks the
@@ -326,7 +340,16 @@ impl Interpreter {
             // A fault may have damaged more than a restore repairs, so the next call loads the bundle again.
             self.applications.remove(index);
         }
+        self.unload_overflow();
         result.map(|result| self.redact_result(transaction, result))
+    }
+
+    /// Drops a copy that does not fit the budget, unless further calls of the same request may follow.
+    #[inline]
+    fn unload_overflow(&mut self) {
+        if self.shared_deadline == Duration::MAX {
+            self.applications.retain(|loaded| !loaded.permit.is_overflow());
+        }
     }
 
     /// Covers the errors of compiled code, and those of the checks of a function's result.
@@ -358,14 +381,18 @@ impl Interpreter {
             return Ok(index);
         }
         self.applications.truncate(MAX_LOADED_BUNDLES - 1);
+        self.applications.retain(|loaded| loaded.permit.fits_half_share());
         let evaluated =
             self.described.take_if(|(hash, _)| *hash == bundle.hash).map(|(_, evaluated)| evaluated);
         let started_at = self.services.host.read_clock();
-        let application = Engines::load(&self.services, bundle, catalog, evaluated);
+        let application = (self.top_level_budget.acquire_permit())
+            .and_then(|permit| Engines::load(&self.services, bundle, catalog, evaluated, permit));
         // The top level has its own limit, and is no part of the request that happens to load it.
         self.shared_deadline =
             self.shared_deadline.saturating_add(self.services.host.read_clock().saturating_sub(started_at));
-        self.applications.insert(0, application?);
+        let application = application?;
+        self.applications.retain(|_| application.permit.fits_half_share());
+        self.applications.insert(0, application);
         Ok(0)
     }
 }

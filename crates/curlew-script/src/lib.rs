@@ -30,6 +30,7 @@ mod redaction;
 mod rows;
 mod source_map;
 mod test_file;
+mod top_level_budget;
 mod web;
 
 pub use compiled::{
@@ -43,3 +44,4 @@ pub use host::{Host, LogLevel};
 pub use interpreter::Interpreter;
 pub use invocation::CallContext;
 pub use test_file::{TestBackend, TestFile};
+pub use top_level_budget::TopLevelBudget;

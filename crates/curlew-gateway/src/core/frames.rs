@@ -1,5 +1,6 @@
 //! Handles what a WebSocket client sends: bytes, then messages, then frames.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,6 +35,9 @@ pub(super) const MIN_PROGRESS_BYTES: usize = 4 << 10;
 const MAX_PING_BYTES: usize = 64;
 /// The same for `authenticate`.
 const MAX_AUTHENTICATE_BYTES: usize = MAX_TOKEN_BYTES + 64;
+
+/// All clients send the same short messages, such as a `hello` without a token.
+const MAX_COMMON_MESSAGE_BYTES: usize = 128;
 
 pub(super) fn handle_bytes(shard: &mut ShardState, now: Duration, id: ConnectionId, bytes: &mut [u8]) {
     shard.now = now;
@@ -142,8 +146,11 @@ fn handle_data(shard: &mut ShardState, id: ConnectionId, encoding: Encoding, byt
     {
         return defer_message(shard, id, encoding, bytes);
     }
-    let frame =
-        decode_client_frame(encoding, bytes).map_err(|error| create_malformed_error(error.to_string()));
+    let decode_frame =
+        || decode_client_frame(encoding, bytes).map_err(|error| create_malformed_error(error.to_string()));
+    let content =
+        (bytes.len() > MAX_COMMON_MESSAGE_BYTES).then_some((&connection.identity.auth.subject, bytes));
+    let frame = shard.config.crash_guard.admit_input(content).and_then(|input| input.run(decode_frame));
     handle_decoded_frame(shard, id, encoding, frame);
 }
 
@@ -164,11 +171,41 @@ fn handle_decoded_frame(
     {
         Err(create_expiry_error())
     } else {
-        frame.and_then(|frame| dispatch_frame(shard, id, encoding, frame))
+        frame.and_then(|frame| {
+            let subject = &shard.connections[id].identity.auth.subject;
+            let input = shard
+                .config
+                .crash_guard
+                .admit_input(identify_frame(&frame).map(|content| (subject, content)))?;
+            input.run(|| dispatch_frame(shard, id, encoding, frame))
+        })
     };
     if let Err(error) = result {
         closing::close_with_error(shard, id, error, CloseCode::Policy);
     }
+}
+
+/// Returns what a retry of `frame` on another connection repeats, unless all clients send that frame alike.
+fn identify_frame(frame: &ClientFrame) -> Option<impl Hash> {
+    let (text, arguments, rooms) = match frame {
+        ClientFrame::Hello { token: Some(token), .. } | ClientFrame::Authenticate { token } => {
+            (&**token, None, &[][..])
+        }
+        ClientFrame::Query { name, args, .. }
+        | ClientFrame::Mutate { name, args, .. }
+        | ClientFrame::Watch { name, args, .. } => (&**name, Some(args), &[][..]),
+        ClientFrame::Join { rooms, query: Some(query), .. } => (&*query.name, Some(&query.args), &rooms[..]),
+        ClientFrame::Join { rooms, .. }
+        | ClientFrame::Resume { rooms, .. }
+        | ClientFrame::Leave { rooms } => ("", None, &rooms[..]),
+        ClientFrame::Hello { .. }
+        | ClientFrame::Unwatch { .. }
+        | ClientFrame::Ping { .. }
+        | ClientFrame::Stay {} => {
+            return None;
+        }
+    };
+    Some((text, arguments, rooms))
 }
 
 /// Acts on `frame`. An error closes the connection.

@@ -100,7 +100,7 @@ impl Gateway {
             http_thread: None,
             shards: Vec::new(),
         };
-        let token_workers = TokenWorkers::start(&config.tokens)?;
+        let token_workers = TokenWorkers::start(&config)?;
         let metrics = ShardMetrics::register(&config.metrics);
         let write_threads = WriteThreads::start(&config)?;
         let loss_window = Arc::default();

@@ -1,6 +1,7 @@
 //! The HTTP endpoints. `docs/reference/http.md` specifies them for users.
 
 use std::borrow::Cow;
+use std::hash::Hash;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,8 @@ use curlew_types::{
     Arguments, Auth, CallError, CallId, CallResult, Cursor, Dialect, Epoch, ErrorOutcome, Payload, SystemCode,
 };
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_LENGTH, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, Request, Response, StatusCode, Version};
 use tokio::sync::Semaphore;
 
@@ -43,7 +45,7 @@ use crate::validation::{
     create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
 };
 use crate::verifier::MAX_ACTIVATION_DELAY;
-use crate::{GatewayConfig, OriginPattern, TokenVerifier, cors, sse};
+use crate::{CrashGuard, GatewayConfig, OriginPattern, TokenVerifier, cors, sse};
 
 const CALL_PATH_PREFIX: &str = "/v1/call/";
 const ADMIN_ROLE_MESSAGE: &str = "an admin request needs a token with the `admin` role, or `curlew:reader` if it only reads tables or the log";
@@ -74,6 +76,7 @@ pub(super) struct Router {
     mailboxes: Vec<Arc<Mailbox>>,
     tokens: TokenVerifier,
     token_workers: TokenWorkers,
+    crash_guard: CrashGuard,
     allowed_origins: Vec<OriginPattern>,
     bodies: BodyReader,
     /// The calls' responses that sockets have not accepted.
@@ -81,6 +84,15 @@ pub(super) struct Router {
     rate_limits: RateLimits,
     exporter: Exporter,
     revocation_checks: Semaphore,
+}
+
+/// Returns what a retry repeats of the request with `head`, unless all clients send that request alike.
+fn identify_request(head: &Parts) -> Option<impl Hash> {
+    let (path, query) = (head.uri.path(), head.uri.query());
+    let headers = [AUTHORIZATION, CONTENT_LENGTH].map(|name| head.headers.get(name));
+    (headers != [None; 2] || query.is_some() || path.starts_with(ENDPOINT_PATH_PREFIX))
+        .then_some((path, query, headers))
+        .filter(|_| !matches!(path, "/healthz" | "/readyz" | "/v1/ws"))
 }
 
 impl Router {
@@ -96,6 +108,7 @@ impl Router {
             rate_limits: config.rate_limits.clone(),
             tokens: config.tokens.clone(),
             token_workers,
+            crash_guard: config.crash_guard.clone(),
             allowed_origins: config.allowed_origins.clone(),
             bodies: BodyReader::new(config.queue_bytes, config.request_read_timeout),
         }
@@ -140,8 +153,14 @@ impl Router {
                 Routed::Response(cors::create_preflight_response(origin))
             }
             Ok(origin) => {
-                let mut routed =
-                    self.dispatch_request(Request::from_parts(head, &mut body), client, input_age).await;
+                let admission = self.crash_guard.admit_input(identify_request(&head));
+                let mut routed = match admission {
+                    Ok(input) => {
+                        let request = Request::from_parts(head, &mut body);
+                        input.run_future(self.dispatch_request(request, client, input_age)).await
+                    }
+                    Err(error) => Routed::Response(create_error_response(error)),
+                };
                 if let (Routed::Response(response), Some(origin)) = (&mut routed, origin) {
                     cors::allow_origin(response.headers_mut(), origin);
                 }

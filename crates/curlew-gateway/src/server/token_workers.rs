@@ -6,7 +6,7 @@ use std::io;
 use crossbeam_channel::Sender;
 use curlew_types::{CallError, SystemCode};
 
-use crate::TokenVerifier;
+use crate::GatewayConfig;
 use crate::token::{Identity, read_unix_time_ms};
 
 const THREAD_COUNT: usize = 4;
@@ -19,13 +19,15 @@ type Responder = Box<dyn FnOnce(Result<Identity, CallError>) + Send>;
 pub(super) struct TokenWorkers(Sender<(String, Responder)>);
 
 impl TokenWorkers {
-    pub fn start(verifier: &TokenVerifier) -> io::Result<Self> {
+    pub fn start(config: &GatewayConfig) -> io::Result<Self> {
         let (sender, receiver) = crossbeam_channel::bounded::<(String, Responder)>(MAX_WAITING_TOKEN_COUNT);
         for _ in 0..THREAD_COUNT {
-            let (receiver, verifier) = (receiver.clone(), verifier.clone());
+            let (receiver, verifier, guard) =
+                (receiver.clone(), config.tokens.clone(), config.crash_guard.clone());
             super::spawn_thread("gateway-tokens".to_owned(), move || {
                 for (token, respond) in receiver {
-                    respond(verifier.verify(&token, read_unix_time_ms()));
+                    let verify_token = || verifier.verify(&token, read_unix_time_ms());
+                    respond(guard.admit_input(Some(&token)).and_then(|input| input.run(verify_token)));
                 }
             })?;
         }

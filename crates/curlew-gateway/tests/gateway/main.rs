@@ -3,6 +3,7 @@
 
 mod binding;
 mod client;
+mod crashes;
 mod freshness;
 mod hidden_events;
 mod hot_rooms;

@@ -118,6 +118,20 @@ fn node_refuses_a_delegated_token_by_cluster_time_even_right_after_its_clock_ste
 }
 
 #[test]
+fn node_with_a_fast_clock_accepts_a_delegated_token_until_it_expires_by_cluster_time() {
+    let ((mut simulation, tokens), fast_time_ms) = (create_slow_gateway(), START_UNIX_TIME_MS + HOUR_MS);
+    simulation.core.set_unix_time(Duration::ZERO, fast_time_ms);
+    simulation.run_for_ms(10);
+    let token = mint_expiring_token(&[], START_UNIX_TIME_MS + HOUR_MS / 2);
+    let auth = delegate_token(&tokens, token, fast_time_ms + 10).unwrap().auth;
+    let is_accepted = |now_ms| {
+        check_request(&tokens, &mut LinkRequest::CheckRevocation { id: 1, auth: Arc::clone(&auth) }, now_ms)
+            .is_ok()
+    };
+    assert!(is_accepted(fast_time_ms + 10) && !is_accepted(fast_time_ms + HOUR_MS));
+}
+
+#[test]
 fn every_http_endpoint_refuses_a_token_that_has_expired_by_cluster_time() {
     let gateway = TestGateway::start_with_cluster_lead(HOUR_MS, |_| {});
     wait_until(|| gateway.send_request("GET /readyz", &[], b"").status == 200);

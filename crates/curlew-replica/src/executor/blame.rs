@@ -30,6 +30,11 @@ impl WorkId {
         RUNNING_WORK.get()
     }
 
+    /// Sets what [`Self::get_running`] returns on this thread, and returns the previous value.
+    pub fn replace_running(id: Option<Self>) -> Option<Self> {
+        RUNNING_WORK.replace(id)
+    }
+
     pub(crate) fn from_call(call: &Mutation) -> Self {
         Self::from_hash((&call.auth.subject, &call.call_id))
     }
@@ -46,9 +51,9 @@ impl WorkId {
 
     /// Runs `run`, during which [`Self::get_running`] returns this id.
     pub(crate) fn run_work<T>(self, run: impl FnOnce() -> T) -> T {
-        RUNNING_WORK.set(Some(self));
+        let previous_id = Self::replace_running(Some(self));
         let result = run();
-        RUNNING_WORK.set(None);
+        Self::replace_running(previous_id);
         result
     }
 }
@@ -56,9 +61,10 @@ impl WorkId {
 /// The work that must fail instead of running, each with the time when that ends. An entry outlives its failure's
 /// record, which may be lost before it commits.
 #[derive(Clone, Default)]
-pub(crate) struct BlamedWork(VecDeque<(WorkId, Duration)>);
+pub struct BlamedWork(VecDeque<(WorkId, Duration)>);
 
 impl BlamedWork {
+    /// Blames `id` from `now` on.
     pub fn insert(&mut self, now: Duration, id: WorkId) {
         if self.0.len() == MAX_BLAMED_COUNT {
             self.0.pop_front();
@@ -66,6 +72,12 @@ impl BlamedWork {
         self.0.push_back((id, now + BLAME_RETENTION));
     }
 
+    /// Returns whether no work is blamed.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Forgets the blames that have ended by `now`.
     pub fn remove_expired(&mut self, now: Duration) {
         self.0.retain(|(_, expires_at)| now < *expires_at);
     }

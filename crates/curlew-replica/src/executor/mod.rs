@@ -32,8 +32,7 @@ use std::time::Duration;
 use curlew_state::{DeployAdvance, SizeLimit, Version};
 use curlew_types::{LogIndex, NodeName, Release, Term};
 
-pub(crate) use self::blame::BlamedWork;
-pub use self::blame::{BLAME_RETENTION, WorkId};
+pub use self::blame::{BLAME_RETENTION, BlamedWork, WorkId};
 use self::pipeline::{Pipeline, Step};
 use self::runner::Runner;
 use self::scheduler::Scheduler;

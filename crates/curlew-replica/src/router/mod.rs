@@ -29,7 +29,9 @@ use curlew_protocol::wire::BorrowedEvent;
 use curlew_script::Compiler;
 use curlew_state::{AppliedRecords, EventHashes, ReportedEvent, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-use curlew_types::{Auth, Catalog, Cursor, Epoch, LogIndex, NodeName, Position, Release, Term};
+use curlew_types::{
+    Auth, CallError, Catalog, ClusterVersion, Cursor, Epoch, LogIndex, NodeName, Position, Release, Term,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -118,7 +120,7 @@ pub enum RouterInput {
     /// A member's hash at a marker.
     HashReported(NodeName, Cursor, StateHash),
     /// This node's hash at a marker.
-    HashComputed(Cursor, u128, EventHashes),
+    HashComputed(Cursor, Result<(u128, EventHashes), CallError>),
 }
 
 /// What the router needs to know of consensus.
@@ -504,8 +506,10 @@ impl Router {
         outbox.record(Measurement::State(&self.version, time_ms));
         outbox.record(Measurement::ClockOffset(now.wall_ms.wrapping_sub(time_ms).cast_signed()));
         let leader = self.consensus.leader.as_ref();
-        self.verifications.tick(now.monotonic, leader, &self.consensus.members, outbox);
         let (version, members) = (self.version.get_cluster_version(), &self.consensus.members);
+        // A member of an earlier version would not keep its version pinned meanwhile.
+        let first_member = (version > ClusterVersion::FIRST).then_some(&self.name);
+        self.verifications.tick(now.monotonic, leader, members, first_member, outbox);
         let cluster = ClusterView { version, time_ms: time_ms.max(self.version.time_ms()), leader, members };
         self.upgrades.advance_requests(now.monotonic, &cluster, outbox);
         // A node that is catching up would load every deploy in the log that it replays.
@@ -609,8 +613,8 @@ impl StateMachine for Router {
                 outbox.send(&from, ReleaseReport { survey_id, cluster_version, release, gateways }.into());
             }
             RouterInput::ReleasesReported(from, report) => self.upgrades.handle_report(from, report),
-            RouterInput::HashComputed(cursor, hash, event_hashes) => {
-                self.verifications.handle_local_hash(cursor, hash, event_hashes)
+            RouterInput::HashComputed(cursor, result) => {
+                self.verifications.handle_local_hash(cursor, result, outbox)
             }
         }
     }

@@ -2,6 +2,8 @@
 //!
 //! Each node pins the version that ends at the newest marker for a short time, and hashes it only
 //! when asked. So replaying old markers from the log costs nothing.
+//!
+//! The node that got the request hashes before the others, so a state whose hash crashes a node stops only that one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -90,13 +92,35 @@ impl Verifications {
         Some(StateHash::Computing)
     }
 
-    pub fn handle_local_hash(&mut self, cursor: Cursor, hash: u128, event_hashes: EventHashes) {
-        if let Some(marker) = self.markers.iter_mut().find(|marker| marker.cursor == cursor) {
-            marker.state = MarkerState::Hashed(hash, event_hashes);
+    pub fn handle_local_hash(
+        &mut self,
+        cursor: Cursor,
+        result: Result<(u128, EventHashes), CallError>,
+        outbox: &mut Outbox,
+    ) {
+        match result {
+            Ok((hash, event_hashes)) => {
+                if let Some(marker) = self.markers.iter_mut().find(|marker| marker.cursor == cursor) {
+                    marker.state = MarkerState::Hashed(hash, event_hashes);
+                }
+            }
+            Err(error) => {
+                self.markers.retain(|marker| marker.cursor != cursor);
+                let is_failed = |_: &u128, request: &mut Request| matches!(request.phase, Phase::Collecting { cursor: at, .. } if at == cursor);
+                for (_, request) in self.requests.extract_if(.., is_failed) {
+                    outbox.refuse_admin(request.address, error.clone());
+                }
+            }
         }
     }
 
     pub fn handle_member_hash(&mut self, now: Duration, member: &NodeName, at: Cursor, hash: StateHash) {
+        // The first member asks for this node's hash when it has its own.
+        for marker in self.markers.iter_mut().filter(|marker| marker.cursor == at) {
+            if let (MarkerState::Pinned { until, .. }, StateHash::Computing) = (&mut marker.state, &hash) {
+                *until = now + TIMEOUT;
+            }
+        }
         for request in self.requests.values_mut() {
             match (&mut request.phase, &hash) {
                 (Phase::Collecting { cursor, hashes }, StateHash::Computed(hash, event_hashes))
@@ -117,12 +141,14 @@ impl Verifications {
         self.markers.retain(|marker| !matches!(marker.state, MarkerState::Pinned { .. }));
     }
 
-    /// Repeats unanswered messages, and answers the requests that are complete or out of time.
+    /// Repeats unanswered messages, and answers the requests that are complete or out of time. No other member
+    /// hashes before `first_member` has.
     pub fn tick(
         &mut self,
         now: Duration,
         leader: Option<&NodeName>,
         members: &[MemberStatus],
+        first_member: Option<&NodeName>,
         outbox: &mut Outbox,
     ) {
         self.markers
@@ -151,8 +177,16 @@ impl Verifications {
                     };
                     let mut missing = list_names(false).filter(|name| !hashes.contains_key(*name)).peekable();
                     if !is_overdue && missing.peek().is_some() {
-                        missing
-                            .for_each(|member| outbox.send(member, PeerMessage::GetHash { cursor: *cursor }));
+                        let awaited = missing.clone().find(|member| Some(*member) == first_member);
+                        for member in missing {
+                            let message = match awaited {
+                                Some(first) if first != member => {
+                                    PeerMessage::Hash { cursor: *cursor, hash: StateHash::Computing }
+                                }
+                                _ => PeerMessage::GetHash { cursor: *cursor },
+                            };
+                            outbox.send(member, message);
+                        }
                         return true;
                     }
                     let event_hashes = Vec::from_iter(hashes.values().map(|(_, event_hashes)| event_hashes));
@@ -186,12 +220,58 @@ mod tests {
     use super::*;
     use crate::LinkId;
 
+    /// Returns the verifications of a node that has applied the marker of its own request, and that marker's cursor.
+    fn start_collecting(outbox: &mut Outbox) -> (Verifications, Cursor) {
+        let (mut verifications, version) = (Verifications::default(), curlew_state::State::new().publish());
+        verifications.start(Duration::ZERO, ReplyAddress::new(LinkId(1), 1), 1, outbox);
+        verifications.handle_marker(Duration::ZERO, 1, &version);
+        (verifications, version.cursor())
+    }
+
+    #[test]
+    fn other_members_keep_their_versions_and_hash_only_after_the_first() {
+        let members = ["n1", "n2"].map(|name| MemberStatus { name: name.into(), ..MemberStatus::default() });
+        let (first_name, mut outbox) = (&members[0].name, Outbox::new("n1".into()));
+        let ((mut first, cursor), (mut second, _)) =
+            (start_collecting(&mut outbox), start_collecting(&mut outbox));
+        let mut take_peer_message = |first: &mut Verifications, now| {
+            first.tick(now, None, &members, Some(first_name), &mut outbox);
+            outbox
+                .drain()
+                .find_map(|output| if let Output::Peer(_, message) = output { Some(message) } else { None })
+        };
+        for now in [1, 2, 3, 4].map(|count| count * TIMEOUT / 2) {
+            first.handle_member_hash(now, first_name, cursor, StateHash::Computing);
+            let Some(PeerMessage::Hash { cursor, hash }) = take_peer_message(&mut first, now) else {
+                panic!("n2 was not told to wait at {now:?}");
+            };
+            second.tick(now, None, &[], None, &mut Outbox::new("n2".into()));
+            second.handle_member_hash(now, first_name, cursor, hash);
+        }
+        let event_hashes =
+            curlew_state::State::new().publish().compute_event_hashes(curlew_types::parallel::run_serially);
+        first.handle_member_hash(2 * TIMEOUT, first_name, cursor, StateHash::Computed(1, event_hashes));
+        assert!(matches!(take_peer_message(&mut first, 2 * TIMEOUT), Some(PeerMessage::GetHash { .. })));
+        assert!(second.get_hash(cursor, &mut outbox).is_some());
+    }
+
+    #[test]
+    fn a_blamed_hash_fails_its_request() {
+        let mut outbox = Outbox::new("n1".into());
+        let (mut verifications, cursor) = start_collecting(&mut outbox);
+        verifications.handle_local_hash(cursor, Err(CallError::from_node_crash()), &mut outbox);
+        assert!(matches!(
+            outbox.drain().next(),
+            Some(Output::Link(_, LinkResponse::Admin { result: Err(error), .. })) if error.is_node_crash()
+        ));
+    }
+
     #[test]
     fn uncommitted_marker_is_a_temporary_error_only_without_a_leader() {
         for leader in [None, Some(NodeName::from("n2"))] {
             let (mut verifications, mut outbox) = (Verifications::default(), Outbox::new("n1".into()));
             verifications.start(Duration::ZERO, ReplyAddress::new(LinkId(1), 1), 1, &mut outbox);
-            verifications.tick(TIMEOUT, leader.as_ref(), &[], &mut outbox);
+            verifications.tick(TIMEOUT, leader.as_ref(), &[], None, &mut outbox);
             let Some(Output::Link(_, LinkResponse::Admin { result: Err(error), .. })) = outbox.drain().next()
             else {
                 panic!("the request was not refused after {TIMEOUT:?}");

@@ -16,7 +16,7 @@ use curlew_types::{CallError, LogIndex, Seq, Term};
 use super::{EPOCH, START_MS, TestHost, create_now, create_state};
 use crate::{
     Applier, ApplierInput, BLAME_RETENTION, Inspector, InspectorInput, LinkId, LogQuery, Outbox, Output,
-    ReplyAddress, StateMachine, WorkId,
+    ReplyAddress, RouterInput, StateMachine, WorkId,
 };
 
 /// Returns the answer to `input` at `now`, of an inspector that was told at time 0 to blame `id`.
@@ -72,18 +72,22 @@ fn only_the_blamed_export_fails() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a crash in `verify` blames no request")]
-fn the_hash_of_a_verification_runs_as_work_that_a_crash_blames() {
-    static HAS_WORK_ID: OnceLock<bool> = OnceLock::new();
+fn a_verification_does_not_hash_again_after_a_crash_in_its_hash() {
+    static WORK_ID: OnceLock<Option<WorkId>> = OnceLock::new();
     let run_parallel: RunParallel = |count, run| {
-        HAS_WORK_ID.get_or_init(|| WorkId::get_running().is_some());
+        WORK_ID.get_or_init(WorkId::get_running);
         run_serially(count, run);
     };
     let interpreter = Rc::new(Interpreter::new(TestHost(|_: &str| {})).into());
-    let (input, mut outbox) =
-        (InspectorInput::ComputeHash(create_state().publish()), Outbox::new("n1".into()));
-    Inspector::new(run_parallel, interpreter).handle_input(create_now(Duration::ZERO), input, &mut outbox);
-    assert!(HAS_WORK_ID.get().unwrap(), "known issue: a crash in `verify` blames no request");
+    let (mut inspector, mut outbox) = (Inspector::new(run_parallel, interpreter), Outbox::new("n1".into()));
+    let mut send_input = |input| {
+        inspector.handle_input(create_now(Duration::ZERO), input, &mut outbox);
+        outbox.drain().next()
+    };
+    let create_input = || InspectorInput::ComputeHash(create_state().publish());
+    assert!(matches!(send_input(create_input()), Some(Output::Router(RouterInput::HashComputed(_, Ok(_))))));
+    send_input(InspectorInput::Blame(WORK_ID.get().unwrap().unwrap()));
+    assert!(matches!(send_input(create_input()), Some(Output::Router(RouterInput::HashComputed(_, Err(_))))));
 }
 
 #[test]

@@ -154,10 +154,40 @@ fn concurrent_calls_share_a_memory_budget_that_follows_the_memory_limit() {
             });
         }
     });
+    check_peak_memory(&cluster, 512);
+}
+
+#[cfg(target_os = "linux")]
+fn check_peak_memory(cluster: &LocalCluster, max_mib: u64) {
     let status =
         std::fs::read_to_string(format!("/proc/{}/status", cluster.nodes()[0].pid().unwrap())).unwrap();
     let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
-    assert!(peak_kib.parse::<u64>().unwrap() < 512 << 10, "{peak_kib} KiB");
+    assert!(peak_kib.parse::<u64>().unwrap() < max_mib << 10, "{peak_kib} KiB");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_that_is_too_small_for_the_copies_of_a_top_level_stays_within_its_memory() {
+    let (mut cluster, _) = start_cluster_with_arguments(1, &["--memory-limit=8GiB"]);
+    deploy_source(&cluster, &format!("{} buffer.fill(1);", create_source_with_buffer(60)), &[]).unwrap();
+    let arguments = ["--memory-limit=768MiB", "--query-threads=8", "--speculation-threads=16"];
+    cluster.nodes_mut()[0].extra_arguments = arguments.iter().map(Into::into).collect();
+    cluster.nodes_mut()[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    std::thread::scope(|scope| {
+        for id in 0..8 {
+            let caller = create_caller(&cluster, &format!("user{id}"), "user");
+            scope.spawn(move || {
+                caller.call("put", json!({ "id": id, "length": 1 }));
+                for _ in 0..3 {
+                    wait_until("a query has succeeded", || {
+                        caller.send("getSize", json!({})).body["result"] == 60 << 20
+                    });
+                }
+            });
+        }
+    });
+    check_peak_memory(&cluster, 768);
 }
 
 /// The node has 12 interpreters, so a top level may use 21.3 MiB.

@@ -272,6 +272,8 @@ fn the_unread_responses_of_all_links_stay_within_the_memory_limit() {
         link.is_open();
     }
     assert!(Link::open(&cluster).is_open() && is_within_memory_limit(&cluster));
+    let peak_kib = read_peak_memory_kib(cluster.nodes()[0].pid().unwrap());
+    assert!(peak_kib <= MEMORY_LIMIT_KIB / 4 * 3, "{peak_kib} KiB leave no memory for the data");
 }
 
 #[test]
