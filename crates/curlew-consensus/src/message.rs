@@ -401,6 +401,9 @@ pub(crate) struct Report {
     /// The names in the sender's `--peers` and last logged configuration that its newest committed one has never had.
     #[serde(default)]
     pub unconfirmed_names: BTreeSet<NodeName>,
+    /// The sender's last entry with data, if its epoch serves, or did until an epoch that does not serve yet sealed the sender.
+    #[serde(default)]
+    pub served_log_end: Option<LogPosition>,
 }
 
 impl Report {

@@ -307,6 +307,8 @@ impl Node {
                 .filter(|name| !context.peers.get_newest().has_had_name(name))
                 .cloned()
                 .collect(),
+            served_log_end: (self.has_majority() || self.seal.is_contested())
+                .then(|| log.find_last_nonempty(0)),
             ..Report::default()
         }
     }

@@ -50,6 +50,9 @@ impl Rejoin {
             let reports = node.collect_reports(Duration::ZERO);
             if let Some(reason) = node.trust.poll_quarantine(&node.context, &node.group, &reports) {
                 tracing::info!("this node votes again: {reason}");
+                if node.trust.is_unconfirmed() {
+                    sealing::seal_beside_serving_rival(node);
+                }
                 if node.group.get_leader_id() == NO_ID {
                     node.election.restart_timer(&mut node.context);
                 }

@@ -69,6 +69,8 @@ pub(crate) struct SealState {
     seal: Option<Seal>,
     changed_at: Duration,
     kept_files: KeptFiles,
+    /// The node was serving when it was sealed, and has not seen the epoch that retires its own take part since.
+    is_contested: bool,
 }
 
 impl SealState {
@@ -78,6 +80,14 @@ impl SealState {
 
     pub fn is_sealed(&self) -> bool {
         self.seal.is_some()
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.is_contested
+    }
+
+    pub fn set_contested(&mut self, is_contested: bool) {
+        self.is_contested = is_contested;
     }
 
     pub fn get_successor(&self) -> Option<u64> {
@@ -108,7 +118,7 @@ impl SealState {
     /// Replaces the seal, and returns whether it changed.
     pub fn replace_seal(&mut self, now: Duration, seal: Option<Seal>) -> bool {
         if seal.is_none() {
-            self.kept_files = KeptFiles::Absent;
+            (self.kept_files, self.is_contested) = (KeptFiles::Absent, false);
         }
         let is_changed = seal != self.seal;
         if is_changed {

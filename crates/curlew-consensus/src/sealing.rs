@@ -37,6 +37,7 @@ pub(crate) fn update_seal(node: &mut Node, change: impl FnOnce(&mut Seal)) {
     change(&mut seal);
     if !node.seal.is_sealed() {
         tracing::warn!("this node is sealed by a forced recovery, and neither votes nor serves");
+        node.seal.set_contested(node.has_majority());
     }
     replace_seal(node, Some(seal));
 }
@@ -92,6 +93,27 @@ pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
         let members = reported.iter().flat_map(|reported| reported.members.keys());
         let names = report.seal.iter().flat_map(|seal| &seal.member_names).chain(members);
         update_seal(node, |seal| seal.member_names.extend(names.cloned()));
+    }
+    let is_successor = report.forks.iter().any(|fork| fork.history == own);
+    if is_successor && report.condition == Condition::Trusted && report.seal.is_none() {
+        node.seal.set_contested(false);
+    }
+}
+
+/// Seals a restarted node that no leader has confirmed, if an epoch that its own has retired was serving when it returned, with
+/// writes that it lacks. Its recovery may have been abandoned, and only an operator knows which side has the clients.
+pub(crate) fn seal_beside_serving_rival(node: &mut Node) {
+    let forks = &node.group.get_log_end_membership().forks;
+    let rival = node.context.peers.get_recent_reports().find(|(_, report)| {
+        let fork = forks.iter().find(|fork| fork.history == report.log_end.0);
+        fork.zip(report.served_log_end).is_some_and(|(fork, end)| end > fork.last)
+    });
+    if let Some((name, _)) = rival {
+        tracing::warn!(
+            "{name} was serving an epoch that this node's has retired, and holds writes that this node lacks; \
+             run `curlew recover --accept-data-loss --from NAME` with a member of the side that is to continue"
+        );
+        update_seal(node, |_| {});
     }
 }
 

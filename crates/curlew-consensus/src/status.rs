@@ -9,7 +9,7 @@ use curlew_types::{Epoch, LogIndex, Term};
 use crate::api::Status;
 use crate::applier::CheckpointNeed;
 use crate::cluster_match::{explain_cluster_ambiguity, is_cluster_gone};
-use crate::membership::MemberRole;
+use crate::membership::{History, MemberRole};
 use crate::message::Condition;
 use crate::node::Node;
 use crate::peers::join_names;
@@ -142,8 +142,14 @@ pub(crate) fn explain_not_ready(node: &Node) -> Option<String> {
 
 fn explain_seal(node: &Node, seal: &Seal) -> String {
     let (name, own) = (&node.context.config.name, node.get_own_history());
-    let cause = match seal.formed_histories.iter().rfind(|history| own.is_some_and(|own| own != **history)) {
+    let logged = node.group.get_log_end_membership();
+    let is_other =
+        |history: &&History| own.is_some_and(|own| own != **history) && !logged.contains_epoch(history.epoch);
+    let cause = match seal.formed_histories.iter().rfind(is_other) {
         Some(history) => format!("a forced recovery started epoch {} without it", Epoch(history.epoch)),
+        None if seal.successor.is_none() => {
+            "lost members were serving with other writes when it restarted".to_owned()
+        }
         None => "a forced recovery has begun".to_owned(),
     };
     let reason = format!(

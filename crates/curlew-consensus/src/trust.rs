@@ -162,6 +162,7 @@ impl Trust {
         let is_answering = |name| reports.contains_key(name);
         let voter_names =
             newest.get_members().filter(|member| member.role == MemberRole::Voter).map(|member| member.name);
+        let lost_names = newest.get_members().filter(|member| member.is_lost).map(|member| member.name);
         let is_catching_up = self.condition == Condition::CatchingUp;
         if is_catching_up && group.get_durable_index() >= self.fence_index {
             self.condition = Condition::Trusted;
@@ -178,8 +179,8 @@ impl Trust {
             "no leader confirmed it in time"
         // A bootstrap node that was rolled back is the only id in its old configuration, so names count too.
         } else if voter_names.chain(newest.outgoing_voters.values()).all(is_answering)
-            // The other names in `--peers` may answer for the cluster that this node is meant for.
-            && (context.run_time >= DISCOVERY_DURATION || context.config.peers.keys().all(is_answering))
+            // The other names in `--peers` may answer for the cluster that this node is meant for, and lost members may serve.
+            && (context.run_time >= DISCOVERY_DURATION || context.config.peers.keys().chain(lost_names).all(is_answering))
             && !(is_catching_up && reports.values().any(|report| report.is_leader))
             && !newest.has_quorum(|id, name| {
                 id != context.sender.id && find_report(id, name).is_some_and(Report::is_acknowledging)

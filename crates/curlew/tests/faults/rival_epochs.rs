@@ -111,14 +111,14 @@ fn a_returning_majority_that_writes_is_sealed_at_first_contact_and_displaces_not
         listener.expect_events_through(recovered_count).await;
 
         // The lost nodes cannot know of the recovery, so they serve the callers that have not seen it.
-        cluster.kill_nodes(&SURVIVORS)?;
+        SURVIVORS.iter().try_for_each(|&index| cluster.nodes_mut()[index].pause())?;
         cluster.start_nodes(&LOST)?;
         commit_on_side(cluster, &LOST, common_count + 1).await;
         let pending_query = tokio::spawn(moving_client.query("getCount", encode_arguments(&json!({}))));
         check_unknown_epoch(cluster, LOST[0], cursor).await?;
         assert!(!pending_query.is_finished(), "a client of the new epoch was served in the old one");
 
-        cluster.start_nodes(&SURVIVORS)?;
+        SURVIVORS.iter().try_for_each(|&index| cluster.nodes_mut()[index].resume())?;
         wait_until_sealed(cluster, &LOST)?;
         assert_eq!(decode_payload(&pending_query.await?.result?), recovered_count);
         commit_on_side(cluster, &SURVIVORS, recovered_count).await;
@@ -225,7 +225,7 @@ fn a_standalone_gateway_follows_a_recovery_and_never_returns_to_the_retired_epoc
 
         cluster.kill_nodes(&SURVIVORS)?;
         cluster.start_nodes(&LOST)?;
-        cluster.wait_for_leader_among(&LOST)?;
+        let lost_cursor = commit_on_side(cluster, &LOST, common_count + 1).await;
         let new_client = cluster.connect_to_gateways(&[0]);
         let pending_query = tokio::spawn(new_client.query("getCount", encode_arguments(&json!({}))));
         for should_restart in [false, true] {
@@ -240,8 +240,24 @@ fn a_standalone_gateway_follows_a_recovery_and_never_returns_to_the_retired_epoc
             let output = command.arg(cluster.secret_file()).output()?;
             assert!(!output.status.success(), "the gateway sent a command to the retired epoch: {output:?}");
         }
+
+        // The lost nodes serve with a write that the restarted ones lack, so neither side continues by itself.
         cluster.start_nodes(&SURVIVORS)?;
+        wait_until_sealed(cluster, &LOST)?;
+        cluster.wait_for_statuses("a restarted node to be sealed", |statuses| {
+            let mut survivors = SURVIVORS.iter().filter_map(|&index| statuses[index].as_ref());
+            survivors.any(|status| status.role == Role::Sealed).then_some(())
+        })?;
+        cluster.check_stays_unavailable(&ALL_NODES).await?;
+        assert!(!pending_query.is_finished(), "the gateway served a sealed epoch");
+        let refusal = cluster.recover_nodes(&ALL_NODES, &[]).unwrap_err().to_string();
+        assert!(refusal.contains("--from NAME"), "{refusal}");
+        cluster.recover_nodes(&ALL_NODES, &["--from", "n1"])?;
         assert_eq!(decode_payload(&pending_query.await?.result?), common_count);
-        readmit_nodes(cluster, &LOST, common_count + 1)
+        for index in LOST {
+            let path = cluster.find_kept_files(index, lost_cursor.epoch)?;
+            assert_eq!(cluster.read_stored_count(&path)?, common_count + 2);
+        }
+        Ok(())
     });
 }

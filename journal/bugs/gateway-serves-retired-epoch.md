@@ -1,0 +1,36 @@
+# A gateway returns to the lost members
+
+**Found by** an independent model tester who followed the others' leads (the restart), and an independent model tester of the core (admin requests).
+
+## How it showed
+
+A recovered cluster gave job 7 to one driver through a gateway, and then went down while the lost majority came back.
+
+- After a restart, the same gateway gave the job to a second driver.
+- Without a restart it refused calls, but `export`, `log` and `backup` through it succeeded with the lost members' history.
+
+## Cause
+
+The gateway knew its newest epoch only in memory. Its admin links compared only the cluster's id.
+
+## Fix
+
+A gateway writes a recovered epoch to a file, and syncs it, before any shard serves that epoch (`epoch_files.rs`). A node's gateway uses the data
+directory, and a standalone one systemd's or the user's state directory, so the released unit file needs no change. An admin link now refuses a
+node that lacks that epoch, except for `recover`.
+
+A flag with a minimum epoch was rejected, because it protects only an operator who remembers it. Waiting for every address in `--nodes` would
+keep a gateway down whenever one node is.
+
+## What remains
+
+A new gateway cannot know of a recovery whose nodes it does not reach. That includes a replaced pod, since the chart's directory is an `emptyDir`.
+A gateway that cannot write the file logs an error and serves, because refusing would prolong the outage that the recovery ended.
+
+## Cost
+
+One synced write for each recovery. After an abandoned recovery, an operator deletes the file as well as restarting the gateway.
+
+## Test
+
+`faults::a_standalone_gateway_follows_a_recovery_and_never_returns_to_the_retired_epoch` restarts the gateway, and sends an admin request.
