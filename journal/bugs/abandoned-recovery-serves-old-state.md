@@ -47,3 +47,6 @@ they return. Before, they won by themselves.
 That test and `faults::a_returning_majority_that_writes_is_sealed_at_first_contact_and_displaces_nothing` had asserted that restarted nodes win
 against a serving majority. The first now asserts the stop, the refusal and the kept files. The second pauses the recovered nodes in place of
 killing them, and keeps all of its assertions.
+
+The simulator's check that only a command or an unretired epoch explains a seal failed for seed 677. It now also accepts the seal of a process that
+has never been ready, if an epoch that its own has retired has had a leader since.

@@ -52,6 +52,8 @@ pub(crate) struct RecoveryCheck {
     held_records: Vec<(Epoch, HostId, HeldRecords)>,
     /// Since when the first node of each pair has taken part in an epoch although it reaches the second.
     contact_times: BTreeMap<(HostId, HostId), Duration>,
+    /// The epochs beside which one that they have retired has had a leader.
+    contested_epochs: BTreeSet<Epoch>,
 }
 
 /// What is known of one data directory.
@@ -62,6 +64,8 @@ struct NodeRecord {
     earlier_epochs: BTreeSet<Epoch>,
     /// When the running process became sealed, and in which epoch, unless it has taken part in one since.
     seal: Option<(Duration, Epoch)>,
+    /// Whether the running process has been ready.
+    has_served: bool,
     /// The epochs whose recoveries sealed it.
     awaiting_epochs: Vec<Epoch>,
     /// The members that it knew of when it was last sealed.
@@ -122,7 +126,7 @@ impl World {
         let epoch = self.read_status(host).expect("the node has booted").membership.get_epoch();
         let (now, is_damaged) = (self.now, self.faults.is_damaged(host));
         let node = self.get_node_record(host);
-        node.seal = None;
+        (node.seal, node.has_served) = (None, false);
         if epoch == Epoch::default() {
             // A later rollback can restore an image from before the wipe.
             *node = NodeRecord {
@@ -193,7 +197,9 @@ impl World {
     /// Checks the change from the last reported status of `host` to `status`.
     pub fn check_seal(&mut self, host: HostId, status: &Status) {
         let (now, is_first) = (self.now, self.servers[host].get_status().is_none());
+        self.record_contested_epochs();
         let node = self.get_node_record(host);
+        node.has_served |= status.not_ready_reason.is_none();
         if status.role == Role::Sealed && node.seal.is_none() {
             let epoch = node
                 .epoch
@@ -212,6 +218,17 @@ impl World {
         }
     }
 
+    fn record_contested_epochs(&mut self) {
+        let statuses = self.get_nodes().filter_map(|host| self.servers[host].get_status());
+        for led in Vec::from_iter(
+            statuses.filter(|status| status.leader.is_some()).filter_map(|status| status.data_epoch),
+        ) {
+            let successors =
+                self.checker.epochs.iter().filter(|(_, record)| record.retired_epochs.contains(&led));
+            self.checker.recovery.contested_epochs.extend(successors.map(|(epoch, _)| *epoch));
+        }
+    }
+
     fn check_new_seal(&mut self, host: HostId, epoch: Epoch) {
         let mut statuses = self.get_nodes().filter_map(|peer| self.read_status(peer));
         let is_unretired = |Status { membership, .. }: Status| {
@@ -224,6 +241,10 @@ impl World {
             && (self.checker.has_unretired_epoch(epoch) || statuses.any(is_unretired))
         {
             return self.checker.coverage.record(Path::SealedBesideNewEpoch);
+        }
+        let RecoveryCheck { nodes, contested_epochs, .. } = &self.checker.recovery;
+        if !nodes[&host].has_served && contested_epochs.contains(&epoch) {
+            return;
         }
         self.checker.coverage.record(Path::SealedByCommand);
         // A stalled driver reports its seal late.

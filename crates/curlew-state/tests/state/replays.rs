@@ -77,12 +77,13 @@ fn change_task(fixture: &mut Fixture, random: &mut ChaCha8Rng) {
     let options =
         ScheduleOptions { key: Some(&key), delay_ms: Some(random.random_range(1..99)), ..Default::default() };
     let is_cancelled = random.random_ratio(1, 4);
-    fixture.execute(|transaction| match is_cancelled {
-        true => _ = transaction.cancel_task(&key).unwrap(),
-        false => {
-            _ = transaction
+    fixture.execute(|transaction| {
+        if is_cancelled {
+            transaction.cancel_task(&key).unwrap();
+        } else {
+            transaction
                 .schedule_task(transaction.get_task_id("remind"), &encode(json!({})), &options)
-                .unwrap()
+                .unwrap();
         }
     });
 }
