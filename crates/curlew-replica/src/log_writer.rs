@@ -227,3 +227,36 @@ impl StateMachine for LogMaintainer {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_storage::{LogEntry, MemoryDisk};
+    use curlew_types::Term;
+
+    use super::*;
+
+    /// The driver would count the disk as full until its next write, which a sealed node may never make.
+    #[test]
+    fn a_full_disk_is_reported_to_the_driver_only_while_a_write_waits() {
+        let (disk, mut outbox) = (MemoryDisk::new(0), Outbox::new("n1".into()));
+        let config = ReplicaConfig::new("n1".into(), Default::default(), [0; 32]);
+        let wal = Wal::create(disk.to_shared(), config.wal).unwrap();
+        let mut writer = LogWriter::new(disk.to_shared(), &config, Some(wal), &mut outbox);
+        let mut run_step = |monotonic, index: Option<u64>| {
+            let now = Now { monotonic, wall_ms: 0 };
+            if let Some(index) = index {
+                let entry = LogEntry { index: LogIndex(index), term: Term(1), kind: 0, data: "data".into() };
+                let batch = WalBatch { entries: vec![entry], ..WalBatch::default() };
+                writer.handle_input(now, LogWriterInput::Write(WriteId(index), batch), &mut outbox);
+            }
+            writer.run_step(now, &mut outbox);
+            let is_reported =
+                outbox.drain().any(|output| matches!(output, Output::Driver(DriverInput::DiskFull)));
+            (writer.retry_at.is_some(), is_reported)
+        };
+        assert_eq!(run_step(Duration::ZERO, Some(1)), (false, false));
+        disk.set_capacity_bytes(Some(0));
+        assert_eq!(run_step(config.log_retention_time, None), (true, false));
+        assert_eq!(run_step(config.log_retention_time * 2, Some(2)), (true, true));
+    }
+}

@@ -21,8 +21,8 @@ const HOLDER: HostId = 0;
 const WIPED: HostId = 1;
 const BEHIND: HostId = 2;
 
-/// One for each kind of file. The last also matches the manifest.
-const FILE_PREFIXES: [&str; 5] = ["wal-marker", "wal-0", "log-", "checkpoint-manifest", "checkpoint-"];
+/// One for each kind of file, and one for all files.
+const FILE_PREFIXES: [&str; 6] = ["wal-marker", "wal-0", "log-", "checkpoint-manifest", "checkpoint-", ""];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum FileFault {
