@@ -34,6 +34,7 @@ destroys the frames after the damage, and after a crash would look like an intac
 
 - A `recover` that used to succeed may need `--from`.
 - A damaged node holds all entries after its checkpoint in memory, and writes them to its new log in one frame.
+- A crash during that write leaves those entries only in the kept files, and a repeated `recover` continues without them.
 - Damage in the segment that holds the checkpoint's last entry still costs the node its id, so a sole node then needs `recover`.
 - If the one range file with the catalogs is damaged too, `log --data-dir` cannot name the fields of rows whose deploy has left the log.
 

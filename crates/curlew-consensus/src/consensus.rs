@@ -54,6 +54,11 @@ impl Consensus {
         Ok(Self { node, bootstrap, operations, reconfiguration, rejoin, next_tick_at, needs_flush: true })
     }
 
+    /// Returns whether the start continues the WAL that it found. Otherwise [`Output::CreateWal`] precedes any write.
+    pub fn has_resumed_wal(&self) -> bool {
+        !self.node.writes.is_wal_abandoned()
+    }
+
     /// Returns the state as of the latest input. It does not allocate while the node is ready.
     pub fn get_status(&self) -> Status {
         status::build_status(&self.node)

@@ -65,7 +65,7 @@ pub fn boot_from_disk(
         Err(error) => return Err(error.into()),
     };
     let limit = StoredLog::create_load_limit(applied.index, config.log_memory_bytes);
-    let (wal, log) = StoredLog::split(Wal::open_with_limit(Arc::clone(&disk), config.wal, limit)?);
+    let (mut wal, log) = StoredLog::split(Wal::inspect(Arc::clone(&disk), config.wal, limit)?);
     if let Some(damage) = wal.as_ref().and_then(Wal::get_skipped_damage) {
         tracing::warn!(%damage, "the checkpoint covers a damaged segment, so the retained log starts after it");
     }
@@ -80,6 +80,9 @@ pub fn boot_from_disk(
         read_seq_range,
     };
     let consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
+    if let Some(wal) = wal.as_mut().filter(|_| consensus.has_resumed_wal()) {
+        wal.repair()?;
+    }
     Ok(StorageMachines {
         driver: Driver::new(consensus, summary, config, random.random()),
         log_writer: LogWriter::new(disk, config, wal, outbox),
@@ -96,4 +99,26 @@ fn load_latest(
     let summary = summarize_checkpoint(&checkpoint);
     let (state, applied) = Replacement::from_checkpoint(checkpoint, run_parallel).load()?;
     Ok(Some((state, applied, summary)))
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_storage::{MemoryDisk, WalBatch};
+    use curlew_types::parallel::run_serially;
+
+    use super::*;
+
+    #[test]
+    fn a_refused_start_changes_no_file() {
+        let disk = MemoryDisk::new(0);
+        let config = ReplicaConfig::new("n1".into(), [("n1".into(), "host".to_owned())].into(), [0; 32]);
+        let mut wal = Wal::create(disk.to_shared(), config.wal).unwrap();
+        wal.append(&WalBatch { state: Some(vec![99].into()), ..WalBatch::default() });
+        wal.sync().unwrap();
+        drop(wal);
+        let (image, mut outbox) = (disk.capture_image(), Outbox::new("n1".into()));
+        let result = boot_from_disk(&config, disk.to_shared(), run_serially, || Duration::ZERO, &mut outbox);
+        assert!(matches!(result, Err(BootError::Consensus(StartError::UnknownStateVersion(99)))));
+        assert!(disk.capture_image() == image);
+    }
 }

@@ -5,6 +5,7 @@ use curlew_storage::WalConfig;
 
 use super::{CLIENT, accept_job, ms, run_from_empty};
 use crate::application::USER_ROLE;
+use crate::check::list_kept_prefixes;
 use crate::coverage::Path;
 use crate::host::{Exit, ThreadKind};
 use crate::world::{HostId, World};
@@ -48,6 +49,20 @@ fn peers_repair_a_node_with_unreadable_files() {
             world.start_process(host);
             world.wait_until("the node is repaired", |world| world.servers[host].is_ready());
         }
+    });
+}
+
+#[test]
+fn a_repaired_node_removes_the_files_that_it_kept() {
+    run_with_short_logs(|world| {
+        compact_logs(world);
+        let (host, disk) = (MEMBERS[2], world.servers[MEMBERS[2]].disk.clone());
+        world.stop_process(host, Exit::PowerLoss);
+        disk.delete_file("wal-marker");
+        world.start_process(host);
+        world.step_until("the files are kept", |_| !list_kept_prefixes(&disk).is_empty());
+        world.wait_until("they are removed", |_| list_kept_prefixes(&disk).is_empty());
+        world.wait_until("the node is repaired", |world| world.servers[host].is_ready());
     });
 }
 

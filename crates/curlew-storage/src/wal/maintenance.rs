@@ -180,6 +180,21 @@ impl SharedLog {
         self.marker.read().note_sync_count(sync_count)
     }
 
+    /// Makes the marker durable at a start, in a new file if possible, and returns its anchor.
+    pub fn rewrite_marker(&self, sync_count: u64, is_copy: bool) -> Result<Anchor> {
+        let (mut anchor, mut marker) = (self.anchor.lock(), self.marker.write());
+        let anchor = anchor.as_mut().expect("the log is open");
+        match (!is_copy).then(|| Marker::renew(&self.directory, *anchor, sync_count)) {
+            // A copy must stay one until it is adopted, and a full disk must not prevent the start.
+            None | Some(Err(StorageError::DiskFull { .. })) => {
+                marker.note_sync_count(sync_count)?;
+                marker.write_anchor(anchor)?;
+            }
+            Some(renewed) => (*marker, *anchor) = renewed?,
+        }
+        Ok(*anchor)
+    }
+
     fn renew_marker(&self) -> Result<()> {
         if !self.must_renew_marker.swap(false, SeqCst) {
             return Ok(());

@@ -71,6 +71,8 @@ pub struct Wal {
     must_end_segment: bool,
     /// See [`Wal::get_skipped_damage`].
     skipped_damage: Option<Damage>,
+    /// See [`Wal::repair`].
+    repair: Option<recovery::Repair>,
 }
 
 impl Wal {
@@ -84,20 +86,36 @@ impl Wal {
     /// Like [`Wal::open`], but never holds more of the log than `limit` and one segment in memory, unless it is
     /// damaged. It skips damaged segments that the checkpoint covers, and loads retired ones that it does not cover.
     pub fn open_with_limit(disk: Arc<dyn Disk>, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
+        let mut recovery = Self::inspect(disk, config, limit)?;
+        if let WalRecovery::Intact(wal, _) | WalRecovery::Copied(wal, _) = &mut recovery {
+            wal.repair()?;
+        }
+        Ok(recovery)
+    }
+
+    /// Drops a torn tail, and makes durable what [`Wal::inspect`] has returned.
+    pub fn repair(&mut self) -> Result<()> {
+        self.repair.take().map_or(Ok(()), |repair| repair.run(&self.shared))
+    }
+
+    /// Like [`Wal::open_with_limit`], but changes no file of a log that has a frame, so the caller can still refuse the
+    /// contents. It must call [`Wal::repair`] before it relies on them, or appends.
+    pub fn inspect(disk: Arc<dyn Disk>, config: WalConfig, limit: LoadLimit) -> Result<WalRecovery> {
         check_directory(&*disk)?;
         let directory = Directory(disk);
         match recovery::recover_log(&directory, config, limit) {
             Ok(None) => Ok(WalRecovery::Empty),
             Ok(Some(mut log)) => {
                 let mut wal = Self::new(log.shared, Some(log.active), log.tail, log.base_index);
-                wal.skipped_damage = log.skipped_damage;
+                let is_copy = log.repair.is_copy;
+                (wal.skipped_damage, wal.repair) = (log.skipped_damage, Some(log.repair));
                 let mut reader = WalReader::new(Arc::clone(&wal.shared));
                 if limit.checkpoint_index < log.contents.base.index
                     && recovery::prepend_retired_entries(&mut reader, &mut log.contents, limit)?
                 {
                     wal.shared.covered_index.store(limit.checkpoint_index.0, SeqCst);
                 }
-                Ok(if log.is_copy {
+                Ok(if is_copy {
                     WalRecovery::Copied(wal, log.contents)
                 } else {
                     WalRecovery::Intact(wal, log.contents)
@@ -141,6 +159,7 @@ impl Wal {
             frame: Vec::new(),
             must_end_segment: false,
             skipped_damage: None,
+            repair: None,
         }
     }
 
@@ -159,6 +178,7 @@ impl Wal {
         if batch.is_empty() {
             return;
         }
+        assert!(self.repair.is_none(), "an inspected log must be repaired before an append");
         let IndexRange { base_index, last_index } = self.range;
         self.range = self.range.advance(batch).unwrap_or_else(|| {
             let first_index = batch.entries[0].index;

@@ -21,15 +21,37 @@ use crate::file_name::FileName;
 
 const RETIRED_READ_BYTES: usize = 4 << 20;
 
-/// A log that is whole and durable.
+/// The writes that make a log durable as it was read.
+pub(super) struct Repair {
+    /// The bytes to write again, with their segment and offset.
+    rewrites: Vec<(FileName, u64, Vec<u8>)>,
+    sync_count: u64,
+    /// Whether the log's files are copies.
+    pub is_copy: bool,
+}
+
+impl Repair {
+    pub fn run(self, shared: &SharedLog) -> Result<()> {
+        // What was read may be only in the page cache. After a failed sync its pages even count as clean, so
+        // they are written again. Zeroing the torn frame keeps its remains out of later recoveries.
+        for (name, offset, bytes) in self.rewrites {
+            let file = shared.directory.open_file(name)?;
+            file.write_at(offset, &bytes)?;
+            file.sync()?;
+        }
+        let anchor = shared.rewrite_marker(self.sync_count, self.is_copy)?;
+        remove_log_files(&shared.directory, Some(&anchor))
+    }
+}
+
+/// A log that is whole.
 pub(super) struct RecoveredLog {
     pub shared: SharedLog,
     pub active: ActiveSegment,
     pub tail: LogTail,
     pub base_index: LogIndex,
     pub contents: WalContents,
-    /// Whether its files are copies.
-    pub is_copy: bool,
+    pub repair: Repair,
     /// See [`Wal::get_skipped_damage`](super::Wal::get_skipped_damage).
     pub skipped_damage: Option<Damage>,
 }
@@ -60,23 +82,11 @@ pub(super) fn recover_log(
         return Ok(None);
     }
 
-    // What was read may be only in the page cache. After a failed sync its pages even count as clean, so
-    // they are written again. Zeroing the torn frame keeps its remains out of later recoveries.
-    for segment in &open_segments {
-        segment.file.write_at(segment.rewrite_offset as u64, &segment.rewrite_bytes)?;
-        segment.file.sync()?;
-    }
-    let (marker, anchor) = match (!is_copy).then(|| Marker::renew(directory, anchor, tail.sync_count)) {
-        // A copy must stay one until it is adopted, and a full disk must not prevent the start.
-        None | Some(Err(StorageError::DiskFull { .. })) => {
-            marker.note_sync_count(tail.sync_count)?;
-            marker.write_anchor(&anchor)?;
-            (marker, anchor)
-        }
-        Some(renewed) => renewed?,
+    let take_rewrite = |segment: &mut OpenSegment| {
+        (segment.file.name, segment.rewrite_offset as u64, std::mem::take(&mut segment.rewrite_bytes))
     };
-    remove_log_files(directory, Some(&anchor))?;
-
+    let rewrites = open_segments.iter_mut().map(take_rewrite).collect();
+    let repair = Repair { rewrites, sync_count: tail.sync_count, is_copy };
     let OpenSegment { file, header, next_offset, .. } = open_segments.swap_remove(0);
     let active = ActiveSegment { file, header, next_offset, has_partial_frame: false };
     let covered_count =
@@ -91,7 +101,7 @@ pub(super) fn recover_log(
         sync_count: tail.sync_count,
     };
     let shared = SharedLog::new(directory.clone(), config, marker, anchor, header.number, spans);
-    Ok(Some(RecoveredLog { shared, active, tail, base_index: base.index, contents, is_copy, skipped_damage }))
+    Ok(Some(RecoveredLog { shared, active, tail, base_index: base.index, contents, repair, skipped_damage }))
 }
 
 /// Replays the longest suffix of the segments that is whole, and returns the damage that precedes it. That suffix must
