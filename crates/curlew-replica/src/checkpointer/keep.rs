@@ -4,30 +4,32 @@ use curlew_storage::{CheckpointStore, StorageError};
 use curlew_types::LogIndex;
 use curlew_types::parallel::RunParallel;
 
-use crate::{DriverInput, Outbox, Output};
-
 /// See [`curlew_consensus::Output::KeepFiles`].
 pub struct KeepRequest {
     pub(crate) label: String,
     pub(crate) applied_index: LogIndex,
 }
 
+pub(super) enum KeepOutcome {
+    /// The prefix of the kept files, or `None` if the disk is full.
+    Finished(Option<String>),
+    /// The stored data is damaged. The request must be repeated after a checkpoint from memory.
+    NeedsCheckpoint,
+}
+
 impl KeepRequest {
-    /// Keeps the files if they are intact, or if `written_index` is that of a new checkpoint which suffices. Otherwise
-    /// it asks for a checkpoint from memory, and returns the request, to be repeated after that.
+    /// Keeps the files if they are intact, or if `written_index` is that of a new checkpoint which suffices.
     pub(super) fn keep_files(
-        self,
+        &self,
         store: &CheckpointStore,
         written_index: Option<LogIndex>,
         run_parallel: RunParallel,
-        outbox: &mut Outbox,
-    ) -> Result<Option<Self>, StorageError> {
+    ) -> Result<KeepOutcome, StorageError> {
         if written_index < Some(self.applied_index) {
             match store.verify_stored_data(self.applied_index, run_parallel) {
                 Err(StorageError::Damaged(damage)) => {
                     tracing::warn!(%damage, "this node writes a checkpoint from memory before it keeps its files");
-                    outbox.push(Output::Driver(DriverInput::CheckpointDamaged));
-                    return Ok(Some(self));
+                    return Ok(KeepOutcome::NeedsCheckpoint);
                 }
                 result => result?,
             }
@@ -42,8 +44,6 @@ impl KeepRequest {
                  until you delete those files, or until the node has caught up if their names contain `repair`"
             );
         }
-        let prefix = prefix.map(|prefix| prefix.trim_end_matches('.').to_owned());
-        outbox.push(Output::Driver(DriverInput::FilesKept(prefix)));
-        Ok(None)
+        Ok(KeepOutcome::Finished(prefix.map(|prefix| prefix.trim_end_matches('.').to_owned())))
     }
 }

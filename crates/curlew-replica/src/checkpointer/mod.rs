@@ -24,6 +24,7 @@ use curlew_types::{CallError, LogIndex, NodeName, Seq};
 
 use self::backup::Backups;
 use self::fetch::Fetch;
+use self::keep::KeepOutcome;
 pub(crate) use self::keep::KeepRequest;
 pub use self::replay::BackupReplay;
 pub(crate) use self::restore::VerifiedBackup;
@@ -153,9 +154,7 @@ impl Checkpointer {
             // Its files stay until the next checkpoint, so that another fetch can reuse them.
             CheckpointerInput::CancelFetch => self.fetch = None,
             CheckpointerInput::Install(applied) => self.install_fetched(&applied, outbox)?,
-            CheckpointerInput::KeepFiles(request) => {
-                self.keep_request = request.keep_files(&self.store, None, self.run_parallel, outbox)?;
-            }
+            CheckpointerInput::KeepFiles(request) => self.keep_files(request, None, outbox)?,
             CheckpointerInput::RemoveKeptFiles(label_prefix) => {
                 if let Err(error) = self.store.remove_superseded_files(&label_prefix) {
                     tracing::warn!(%error, "cannot remove the kept files of a repair, and tries again at the next start");
@@ -264,6 +263,22 @@ impl Checkpointer {
         }
     }
 
+    fn keep_files(
+        &mut self,
+        request: KeepRequest,
+        written_index: Option<LogIndex>,
+        outbox: &mut Outbox,
+    ) -> Result<(), StorageError> {
+        let input;
+        (input, self.keep_request) =
+            match request.keep_files(&self.store, written_index, self.run_parallel)? {
+                KeepOutcome::Finished(prefix) => (DriverInput::FilesKept(prefix), None),
+                KeepOutcome::NeedsCheckpoint => (DriverInput::CheckpointDamaged, Some(request)),
+            };
+        outbox.push(Output::Driver(input));
+        Ok(())
+    }
+
     fn install_fetched(&mut self, applied: &AppliedState, outbox: &mut Outbox) -> Result<(), StorageError> {
         self.write = None;
         self.backups.fail_waiting("it is installing a peer's");
@@ -325,8 +340,7 @@ impl Checkpointer {
         self.write = None;
         outbox.push(Output::Driver(DriverInput::CheckpointWritten(summary)));
         if let Some(request) = self.keep_request.take_if(|_| summary.is_some()) {
-            let written_index = summary.map(|summary| summary.index);
-            self.keep_request = request.keep_files(&self.store, written_index, self.run_parallel, outbox)?;
+            self.keep_files(request, summary.map(|summary| summary.index), outbox)?;
         }
         Ok(None)
     }

@@ -11,7 +11,8 @@ use super::config::WalConfig;
 use super::marker::{Anchor, Marker};
 use super::segment::{self, FIRST_FRAME_OFFSET, SegmentHeader};
 use super::spans::Spans;
-use crate::directory::Directory;
+use crate::directory::{Directory, File};
+use crate::envelope::Enveloped;
 use crate::error::{Result, StorageError};
 use crate::file_name::FileName;
 
@@ -129,11 +130,33 @@ impl SharedLog {
             if number <= anchor.last_segment {
                 return Ok(());
             }
-            let doubled_bytes = self.config.initial_segment_bytes.saturating_mul(1 << (number - 1).min(32));
-            let size_bytes = doubled_bytes.min(self.config.max_segment_bytes).max(FIRST_FRAME_OFFSET as u64);
-            SegmentHeader { log_id: anchor.log_id, number, size_bytes }.create_segment(&self.directory)?;
+            self.create_segment(number)?;
             self.replace_anchor(anchor, Anchor { last_segment: number, ..*anchor })
         })
+    }
+
+    fn create_segment(&self, number: u64) -> Result<()> {
+        let doubled_bytes = self.config.initial_segment_bytes.saturating_mul(1 << (number - 1).min(32));
+        let size_bytes = doubled_bytes.min(self.config.max_segment_bytes).max(FIRST_FRAME_OFFSET as u64);
+        SegmentHeader { log_id: self.log_id, number, size_bytes }.create_segment(&self.directory)
+    }
+
+    /// Opens the prepared segment `number`. It has no frame yet, so a damaged one is created again.
+    pub fn open_spare_segment(&self, number: u64) -> Result<(File, SegmentHeader)> {
+        let open_segment = || {
+            let file = self.directory.open_file(FileName::Segment(number))?;
+            let header = SegmentHeader::decode(file.name, &file.read_at(0, FIRST_FRAME_OFFSET)?)?;
+            if file.get_size_bytes()? < header.size_bytes {
+                return Err(StorageError::damaged(file.name, "the file is truncated"));
+            }
+            Ok((file, header))
+        };
+        match open_segment() {
+            Err(StorageError::Damaged(damage)) if !damage.is_unreadable => {
+                self.create_segment(number).and_then(|()| open_segment())
+            }
+            result => result,
+        }
     }
 
     pub fn remove_compacted_segments(&self) -> Result<()> {

@@ -26,13 +26,12 @@ pub use self::maintenance::WalMaintenance;
 use self::marker::Marker;
 pub use self::reader::WalReader;
 pub use self::salvage::SalvagedLog;
-use self::segment::{ActiveSegment, FIRST_FRAME_OFFSET, SegmentHeader, encode_frame};
+use self::segment::{ActiveSegment, FIRST_FRAME_OFFSET, encode_frame};
 pub use self::spans::SegmentSpan;
 use self::spans::Spans;
 use self::tail::{IndexRange, LogTail};
 use crate::directory::Directory;
 use crate::disk::Disk;
-use crate::envelope::Enveloped;
 use crate::error::{Damage, Result, StorageError};
 use crate::file_name::{FileName, check_directory};
 
@@ -244,8 +243,7 @@ impl Wal {
         }
         let number = self.shared.active_segment.load(SeqCst) + 1;
         self.shared.prepare_segment(number)?;
-        let file = self.shared.directory.open_file(FileName::Segment(number))?;
-        let header = SegmentHeader::decode(file.name, &file.read_at(0, FIRST_FRAME_OFFSET)?)?;
+        let (file, header) = self.shared.open_spare_segment(number)?;
         self.shared.active_segment.store(number, SeqCst);
         encode_frame(Some(&self.tail.end), &self.pending_batches, &mut self.frame);
         Ok(ActiveSegment { file, header, next_offset: FIRST_FRAME_OFFSET, has_partial_frame: false })

@@ -120,8 +120,9 @@ fn replay_log(
     let mut skipped_damage = None;
     'replay: loop {
         let mut replay = Replay { spans: Spans::from_retired_files(&names), ..Replay::default() };
-        for number in first_segment..=anchor.last_segment {
-            match replay.replay_segment(directory, &Anchor { first_segment, ..*anchor }, number) {
+        let suffix = Anchor { first_segment, ..*anchor };
+        for number in suffix.first_segment..=suffix.last_segment {
+            match replay.replay_segment(directory, &suffix, number) {
                 Ok(()) => replay.evict_entries(limit),
                 Err(StorageError::Damaged(damage)) if !damage.is_unreadable => {
                     // A segment whose first frame does not follow its predecessor's last may be intact.

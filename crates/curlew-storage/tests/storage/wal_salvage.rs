@@ -206,3 +206,22 @@ fn a_power_loss_at_any_operation_of_a_retirement_loses_no_retained_entry() {
     }
     assert!(retired_counts.len() > 3, "{retired_counts:?}");
 }
+
+#[test]
+fn a_running_log_replaces_a_damaged_spare_segment() {
+    for size_bytes in [None, Some(10), Some(100)] {
+        let (disk, mut wal) = write_log(1);
+        wal.get_maintenance().run().unwrap();
+        let names = disk.get_file_sizes().into_iter().map(|(name, _)| name);
+        let name = names.filter(|name| name.starts_with("wal-0")).max().unwrap();
+        match size_bytes {
+            Some(size_bytes) => disk.truncate_file(&name, size_bytes),
+            None => disk.delete_file(&name),
+        }
+        wal.end_segment();
+        write_entries(&mut wal, list_entries([ENTRY_COUNT + 1]));
+        drop(wal);
+        assert!(matches!(open_with_checkpoint(&disk, 0, u64::MAX), WalRecovery::Intact(_, contents)
+            if contents.entries == list_entries(1..=ENTRY_COUNT + 1)));
+    }
+}
