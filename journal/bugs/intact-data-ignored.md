@@ -43,6 +43,7 @@ destroys the frames after the damage, and after a crash would look like an intac
 - `curlew-storage`, `wal_salvage`, and `curlew-consensus`, `damaged_logs`
 - `end_to_end::records_after_a_gap_in_the_log_are_shown_beside_a_damaged_checkpoint`
 
-Two tests asserted the old behaviour. `a_damaged_directory_gives_what_is_readable_and_says_what_is_not` expected a missing marker to
+Some tests asserted the old behaviour. `a_damaged_directory_gives_what_is_readable_and_says_what_is_not` expected a missing marker to
 hide the log, and now deletes the segment for that. `damaged_minority_repairs_itself` expected two nodes without a checkpoint to lose
 their ids, but its power loss brought their compacted segments back, which a start now uses. Its helper now syncs those removals.
+The helpers of `unreadable_files` and of `faults::disks` waited for the first segment's retirement, and now wait for its deletion.

@@ -27,7 +27,9 @@ fn run_with_short_logs(script: impl Fn(&mut World) + Send) {
 pub(super) fn compact_logs(world: &mut World) {
     let is_compacted = |world: &World, host: HostId| {
         let files = world.servers[host].disk.get_file_sizes();
-        has_manifest(world, host) && !files.iter().any(|(name, _)| name == "wal-0000000000000001")
+        let is_first =
+            |name: &str| name == "wal-0000000000000001" || name.starts_with("log-0000000000000001-");
+        has_manifest(world, host) && !files.iter().any(|(name, _)| is_first(name))
     };
     for driver in 0..5000 {
         if MEMBERS.iter().all(|host| is_compacted(world, *host)) {

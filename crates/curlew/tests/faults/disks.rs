@@ -87,7 +87,12 @@ fn check_damage_is_repaired(damage_file: fn(&Path) -> std::io::Result<()>) {
             let first_segment = find_first_segment(cluster);
             wait_until("the follower's first segment is deleted", async || {
                 cluster.write_filler().await;
-                find_first_segment(cluster) != first_segment
+                let has_no_retired_start = |cluster: &Cluster<'_>| {
+                    list_files(&cluster.data_directory(targets[1]), "log-0000000000000001-")
+                        .unwrap()
+                        .is_empty()
+                };
+                find_first_segment(cluster) != first_segment && has_no_retired_start(cluster)
             })
             .await;
             cluster.kill_nodes(&targets)?;
