@@ -27,6 +27,13 @@ impl ClientCore {
     pub fn handle_frame(&mut self, now: Duration, frame: ServerFrame) {
         let is_heartbeat = matches!(frame, ServerFrame::Heartbeat { .. });
         self.clear_failed_probes(now, &frame);
+        if let Phase::Open(connection) = &mut self.phase
+            && let ServerFrame::Reply { id, .. }
+            | ServerFrame::Joined { id, .. }
+            | ServerFrame::Unwatched { id, .. } = &frame
+        {
+            connection.liveness.record_answer(self.requests.get_frame_bytes(*id));
+        }
         if !is_heartbeat {
             self.watches.record_traffic();
         }
@@ -47,8 +54,9 @@ impl ClientCore {
             (_, ServerFrame::Progress { needs_token: true }) => {
                 self.token.schedule_refresh(now, Some(Duration::ZERO), &mut self.rng);
             }
-            (Phase::Open(connection), ServerFrame::Parts { .. } | ServerFrame::Progress { .. }) => {
-                self.requests.record_transfer(connection.liveness.record_transfer(now));
+            (Phase::Open(connection), frame @ (ServerFrame::Parts { .. } | ServerFrame::Progress { .. })) => {
+                let is_upload = matches!(frame, ServerFrame::Progress { .. });
+                self.requests.record_transfer(connection.liveness.record_transfer(now, is_upload));
                 return self.cancel_needless_move();
             }
             (_, ServerFrame::Move { urgent, max_connections, .. }) => {
@@ -134,7 +142,7 @@ impl ClientCore {
         else {
             unreachable!("only a connecting client handles a welcome");
         };
-        if !self.accept_subject(subject) {
+        if !self.check_subject(|client_subject| client_subject.accept_welcome(subject)) {
             return;
         }
         let (handshake_time, has_other_endpoint) =
@@ -193,10 +201,13 @@ impl ClientCore {
     fn handle_connection_error(&mut self, now: Duration, error: CallError) {
         let is_invalid = error.system_code() == Some(SystemCode::InvalidToken);
         let is_expired = self.can_refresh_token(&error) || (is_invalid && self.token.record_invalid());
+        // A gateway of 0.4.0 reports a late `hello` as `unauthenticated`.
+        let is_late_hello = matches!(self.phase, Phase::Connecting { .. })
+            && error.system_code() == Some(SystemCode::Unauthenticated);
         if is_expired {
             // The standby has the same token.
             self.close_standby();
-        } else if !is_transient(&error) {
+        } else if !is_late_hello && !is_transient(&error) {
             return self.close_with(error);
         }
         self.handle_disconnected(now, error.to_string());

@@ -5,15 +5,19 @@
 
 use std::collections::VecDeque;
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_protocol::parts::FrameAssembler;
 use curlew_protocol::{CodecError, Encoding};
 use curlew_websocket::{FramingError, Message, MessageReader, write_masked_message, write_masked_pong};
+use percent_encoding::percent_decode_str;
 use tungstenite::client::IntoClientRequest;
 use tungstenite::handshake::client::{Response, generate_request};
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
-use tungstenite::http::StatusCode;
+use tungstenite::http::header::AUTHORIZATION;
+use tungstenite::http::{HeaderValue, StatusCode, Uri};
 
 const MAX_HANDSHAKE_BYTES: usize = 64 << 10;
 /// A ping is not answered while more than this is unsent, so that pings cannot fill memory.
@@ -66,9 +70,13 @@ pub struct SocketCodec {
 }
 
 impl SocketCodec {
-    /// Queues the handshake for `url`, whose scheme is `ws` or `wss`.
+    /// Queues the handshake for `url`, whose scheme is `ws` or `wss`. Its user and password become Basic authentication.
     pub fn new(url: &str) -> Result<Self, SocketError> {
-        let (output, key) = generate_request(url.into_client_request()?)?;
+        let mut request = url.into_client_request()?;
+        if let Some(value) = format_basic_authorization(request.uri()) {
+            request.headers_mut().insert(AUTHORIZATION, value);
+        }
+        let (output, key) = generate_request(request)?;
         let handshake = Handshake { accept_key: derive_accept_key(key.as_bytes()), input: Vec::new() };
         Ok(Self { handshake: Some(Box::new(handshake)), output, ..Self::default() })
     }
@@ -155,4 +163,15 @@ impl SocketCodec {
         }
         Ok(())
     }
+}
+
+fn format_basic_authorization(uri: &Uri) -> Option<HeaderValue> {
+    let (user_info, _) = uri.authority()?.as_str().rsplit_once('@')?;
+    let separator = if user_info.contains(':') { "" } else { ":" };
+    let credentials: Vec<u8> = percent_decode_str(user_info).chain(separator.bytes()).collect();
+    Some(
+        format!("Basic {}", BASE64_STANDARD.encode(credentials))
+            .parse()
+            .expect("base64 is a valid header value"),
+    )
 }

@@ -19,7 +19,7 @@ pub fn format_variant(variant: impl serde::Serialize) -> String {
 pub struct CoreConfig {
     /// The index of the endpoint to try first, or `None` for a random one.
     pub first_endpoint_index: Option<usize>,
-    /// The user to whom the client's calls belong, or `None` for the `sub` claim of its first token.
+    /// The user to whom the calls belong, as a `sub` claim or as `ctx.auth.subject`. The default is the first token's.
     pub subject: Option<Arc<str>>,
     /// How long a call or join is retried before it fails. With `Duration::MAX`, the retry budget does
     /// not fail it either.

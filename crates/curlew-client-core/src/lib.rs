@@ -15,12 +15,12 @@ mod save_queue;
 mod saved_state;
 mod saving;
 mod standby;
+mod subject;
 mod submission;
 mod token;
 mod watches;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_protocol::frame::{ClientFrame, Features, PROTOCOL_VERSION};
@@ -38,7 +38,8 @@ use self::requests::{Body, Requests, SendContext};
 use self::rooms::Rooms;
 pub use self::saved_state::{FirstSend, Identity, LogError, SavedMutation, SavedState, StateChange};
 use self::standby::{MoveCause, Standby};
-use self::token::{Token, read_subject};
+use self::subject::ClientSubject;
+use self::token::Token;
 use self::watches::Watches;
 use crate::failure::{draw_backoff, is_skipped_by_leader, report_unstored};
 
@@ -117,8 +118,7 @@ pub struct ClientCore {
     /// The connections that were dropped for an unanswered ping, since the last answer on a stable one.
     failed_probe_count: u32,
     token: Token,
-    /// The subject to which every request belongs, once it is known. An anonymous client has `Some(None)`.
-    subject: Option<Option<Arc<str>>>,
+    subject: ClientSubject,
     /// The epoch of the last `welcome`, and of every pending mutation that was sent.
     epoch: Epoch,
     /// The branch that the connection last named.
@@ -158,8 +158,13 @@ impl ClientCore {
         seed_bytes[..16].copy_from_slice(&seed.to_le_bytes());
         let mut rng = ChaCha8Rng::from_seed(seed_bytes);
         let first_index = config.first_endpoint_index.unwrap_or_else(|| rng.random_range(0..endpoint_count));
+        let mut subject = ClientSubject::from_option(config.subject.clone());
+        if let Some(token) = &token {
+            // If this refuses the token, it also refuses its `welcome`.
+            subject.accept_token(token);
+        }
         Self {
-            subject: config.subject.clone().map(Some),
+            subject,
             config,
             session: SessionId(rng.random()),
             rng,
@@ -263,7 +268,7 @@ impl ClientCore {
     pub fn handle_token(&mut self, now: Duration, token: Result<String, String>) {
         match token {
             Ok(token) => {
-                if read_subject(&token).is_some_and(|subject| !self.accept_subject(Some(subject))) {
+                if !self.check_subject(|subject| subject.accept_token(&token)) {
                     return;
                 }
                 self.token.set_value(token);
@@ -379,7 +384,7 @@ impl ClientCore {
 
     /// Until the subject is known, the user may have changed since a mutation that precedes a repeated fetch.
     fn refuse_unbound_mutations(&mut self) {
-        if self.subject.is_some() || !self.token.has_repeated_fetch() {
+        if self.subject.is_known() || !self.token.has_repeated_fetch() {
             return;
         }
         let message =
@@ -392,14 +397,27 @@ impl ClientCore {
         }
     }
 
-    /// Closes the client and returns `false` if its requests belong to another subject than `subject`.
-    fn accept_subject(&mut self, subject: Option<Arc<str>>) -> bool {
-        let is_same = *self.subject.get_or_insert_with(|| subject.clone()) == subject;
-        if !is_same {
-            let message = "the token must have the subject of the client";
-            self.close_with(CallError::system(SystemCode::InvalidToken, message));
+    /// Closes the client and returns `false` if `accept` does, because its requests belong to another user.
+    fn check_subject(&mut self, accept: impl FnOnce(&mut ClientSubject) -> bool) -> bool {
+        let previous_identity = self.subject.create_identity(self.epoch);
+        if accept(&mut self.subject) {
+            if self.subject.create_identity(self.epoch) != previous_identity {
+                self.save_identity();
+            }
+            return true;
         }
-        is_same
+        let error =
+            CallError::system(SystemCode::InvalidToken, "the token must have the subject of the client");
+        // The saved state is another user's, so this client's own mutations must not stay in it.
+        for id in self.requests.list_ids() {
+            if self.subject.has_unverified_issuer()
+                && self.requests.get_mut(id).is_some_and(|request| !request.may_have_run())
+            {
+                self.abandon_request(id, error.clone());
+            }
+        }
+        self.close_with(error);
+        false
     }
 
     fn cancel_idle_delay(&mut self) {

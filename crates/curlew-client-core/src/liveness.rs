@@ -23,6 +23,8 @@ const DELAY_RETENTION: Duration = Duration::from_secs(5);
 const TIMEOUT_RETENTION: Duration = Duration::from_secs(15);
 /// A longer pause in a large message counts towards the timeouts of requests.
 const MAX_TRANSFER_PAUSE: Duration = Duration::from_secs(2);
+/// A node sends no `progress` for a smaller request.
+const MIN_UPLOAD_BYTES: usize = 4 << 10;
 /// The shortest heartbeat interval that is honoured, so that a node cannot cause a busy loop.
 const MIN_HEARTBEAT_MS: u64 = 10;
 /// The longest one, so that deadlines cannot overflow.
@@ -88,8 +90,10 @@ pub(crate) struct Liveness {
     last_sent: Duration,
     last_received: Duration,
     probe: Probe,
-    /// Whether the last message showed that a large one is in transit.
-    is_transferring: bool,
+    /// When the last frame arrived that showed a large message in transit, until that message has passed.
+    last_transfer_at: Option<Duration>,
+    /// Until then an upload counts as running, although other frames arrive between its `progress` frames.
+    upload_end: Duration,
     /// Only a ping tells a frozen node from results that do not change.
     has_watches: bool,
 }
@@ -124,7 +128,8 @@ impl Liveness {
             last_sent: now,
             last_received: now,
             probe: Probe::Idle,
-            is_transferring: false,
+            last_transfer_at: None,
+            upload_end: Duration::ZERO,
             has_watches: false,
         }
     }
@@ -141,21 +146,37 @@ impl Liveness {
     }
 
     /// Records a `parts` or `progress` frame, and returns the time that the large message took since the last.
-    pub(crate) fn record_transfer(&mut self, now: Duration) -> Duration {
-        let elapsed =
-            if self.is_transferring { now.saturating_sub(self.last_received) } else { Duration::ZERO };
-        (self.last_received, self.is_transferring) = (now, true);
+    pub(crate) fn record_transfer(&mut self, now: Duration, is_upload: bool) -> Duration {
+        let elapsed = now.saturating_sub(self.last_transfer_at.replace(now).unwrap_or(now));
+        self.last_received = now;
+        if is_upload {
+            self.upload_end = now + MAX_TRANSFER_PAUSE;
+        }
         if !matches!(self.probe, Probe::Idle) || self.get_idle_probe_delay().is_some() {
-            // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
-            self.probe = Probe::DueAt(now + self.get_probe_delay(now) + PROBE_DELAY);
+            self.restart_probe(now);
         }
         elapsed.min(MAX_TRANSFER_PAUSE)
     }
 
+    /// Ends the upload that the answered request may have been. The wait for its retry is no transfer.
+    pub(crate) fn record_answer(&mut self, request_bytes: Option<usize>) {
+        if request_bytes.is_none_or(|byte_count| byte_count >= MIN_UPLOAD_BYTES) {
+            self.upload_end = Duration::ZERO;
+        }
+    }
+
     pub(crate) fn record_received(&mut self, now: Duration, is_answer_owed: bool, has_watches: bool) {
-        (self.is_transferring, self.has_watches) = (false, has_watches);
-        self.last_received = now;
-        self.probe = if is_answer_owed { Probe::DueAt(now + self.get_probe_delay(now)) } else { Probe::Idle };
+        self.last_transfer_at.take_if(|_| now >= self.upload_end);
+        (self.last_received, self.has_watches, self.probe) = (now, has_watches, Probe::Idle);
+        if is_answer_owed {
+            self.restart_probe(now);
+        }
+    }
+
+    /// A ping would only queue behind a large message, so the short delay of a fast link does not apply.
+    fn restart_probe(&mut self, now: Duration) {
+        let start = self.last_transfer_at.map_or(now, |transfer_at| now.max(transfer_at + PROBE_DELAY));
+        self.probe = Probe::DueAt(start + self.get_probe_delay(now));
     }
 
     pub(crate) fn record_ping(&mut self, now: Duration) {

@@ -316,6 +316,10 @@ impl Requests {
         self.pending.get_mut(&id).map(|request| &mut **request)
     }
 
+    pub(crate) fn get_frame_bytes(&self, id: RequestId) -> Option<usize> {
+        self.pending.get(&id).map(|request| request.body.estimate_frame_bytes())
+    }
+
     pub(crate) fn pending_count(&self) -> usize {
         self.pending.len()
     }

@@ -30,10 +30,16 @@ pub struct SavedState {
 /// The user and the history to which a state belongs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
-    /// It is `None` for an anonymous client.
+    /// The option `subject`, or else the token's `sub`. It is `None` for an anonymous client.
     pub subject: Option<Arc<str>>,
     /// The epoch of the last `welcome`.
     pub epoch: Epoch,
+    /// The `iss` of the tokens whose `sub` is `subject`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer: Option<Arc<str>>,
+    /// The subject of the last `welcome`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_subject: Option<Arc<str>>,
 }
 
 /// A mutation, with every field that its resends must repeat.

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use curlew_types::{CallError, ErrorOutcome, SystemCode};
 
-use crate::saved_state::{Identity, SavedState, StateChange};
-use crate::token::read_subject;
+use crate::saved_state::{SavedState, StateChange};
+use crate::subject::ClientSubject;
+use crate::token::read_claims;
 use crate::{ClientCore, Notification, RequestId};
 
 impl ClientCore {
@@ -24,18 +25,22 @@ impl ClientCore {
     pub fn restore_state(&mut self, now: Duration, state: SavedState) -> Result<(), CallError> {
         let create_error = |message| Err(CallError::system(SystemCode::InvalidToken, message));
         let token = self.token.get_value();
-        let subject = self.config.subject.clone().or_else(|| read_subject(token.as_deref()?));
+        let subject = self.config.subject.clone().or_else(|| Some(read_claims(token.as_deref()?)?.sub));
         if subject.is_none() && (token.is_some() || self.token.has_provider()) {
             return create_error("a client that saves mutations must know its user: set the option subject");
         }
-        if state.identity.as_ref().is_some_and(|identity| identity.subject != subject) {
+        let mut restored = ClientSubject::from_option(self.config.subject.clone());
+        let is_same_user = restored.accept_name(subject)
+            && state.identity.as_ref().is_none_or(|identity| restored.accept_identity(identity))
+            && token.is_none_or(|token| restored.accept_token(&token));
+        if !is_same_user {
             return create_error("the saved state belongs to another subject: use one store for each user");
         }
-        self.subject = Some(subject);
+        self.subject = restored;
         self.epoch = state.identity.as_ref().map(|identity| identity.epoch).unwrap_or_default();
         self.needs_read_barrier = true;
         self.requests.restore_mutations(now, state.mutations);
-        if state.identity.is_none() {
+        if state.identity != Some(self.subject.create_identity(self.epoch)) {
             self.save_identity();
         }
         Ok(())
@@ -62,7 +67,7 @@ impl ClientCore {
 
     pub(crate) fn save_identity(&mut self) {
         if let Some(queue) = self.requests.get_save_queue() {
-            queue.save_identity(Identity { subject: self.subject.clone().flatten(), epoch: self.epoch });
+            queue.save_identity(self.subject.create_identity(self.epoch));
         }
     }
 

@@ -16,11 +16,20 @@ const MAX_REFRESH_LEAD: Duration = Duration::from_secs(120);
 /// Bounds the rate of refreshes when the provider keeps returning a token that is about to expire.
 const MIN_REFRESH_DELAY: Duration = Duration::from_millis(250);
 
-/// Returns the `sub` claim of `token` unverified, or `None` if it has none, in which case nodes refuse it.
-pub(crate) fn read_subject(token: &str) -> Option<Arc<str>> {
+pub(crate) struct TokenClaims {
+    /// It is empty if the token has none.
+    pub(crate) iss: Arc<str>,
+    pub(crate) sub: Arc<str>,
+}
+
+/// Returns the claims of `token` unverified, or `None` if it has no `sub`, in which case nodes refuse it.
+pub(crate) fn read_claims(token: &str) -> Option<TokenClaims> {
     let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
     let claims: serde_json::Value = serde_json::from_slice(&claims).ok()?;
-    claims.get("sub")?.as_str().map(Arc::from)
+    Some(TokenClaims {
+        iss: claims["iss"].as_str().unwrap_or("").into(),
+        sub: claims["sub"].as_str()?.into(),
+    })
 }
 
 pub(crate) struct Token {
@@ -100,7 +109,7 @@ impl Token {
     /// its signing key while the client was offline, unless it is malformed.
     pub(crate) fn record_invalid(&mut self) -> bool {
         let was_invalid = std::mem::replace(&mut self.was_invalid, true);
-        self.has_provider && !was_invalid && self.value.as_deref().and_then(read_subject).is_some()
+        self.has_provider && !was_invalid && self.value.as_deref().and_then(read_claims).is_some()
     }
 
     /// Drops the token that a node refused as expired, unless a newer one has replaced it. The next one is

@@ -86,7 +86,7 @@ impl Client {
         let (leaves, leave_receiver) = mpsc::unbounded_channel();
         let (state_sender, state) = watch::channel(ConnectionState::Connecting);
         let task = ClientTask {
-            driver: Driver::new(endpoints, options.token, options.core),
+            driver: Driver::new(endpoints, options.token.isolate_provider(), options.core),
             max_buffered_items: clamp_capacity(options.max_buffered_items),
             state: state_sender,
             calls: HashMap::new(),

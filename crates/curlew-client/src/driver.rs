@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryFutureExt};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep};
 
 use crate::endpoint::Endpoints;
@@ -40,6 +41,17 @@ impl TokenSource {
         E: Display,
     {
         Self::Provider(Arc::new(move || fetch_token().map_err(|error| error.to_string()).boxed()))
+    }
+
+    /// Runs each call of the provider in its own task, so that one that blocks or panics does not stop the client's.
+    pub(crate) fn isolate_provider(self) -> Self {
+        let Self::Provider(fetch_token) = self else { return self };
+        Self::from_provider(move || {
+            // Dropping the set cancels the call.
+            let (mut tasks, fetch_token) = (JoinSet::new(), fetch_token.clone());
+            tasks.spawn(async move { fetch_token().await });
+            async move { tasks.join_next().await.expect("a task was spawned").map_err(|error| error.to_string())? }
+        })
     }
 }
 

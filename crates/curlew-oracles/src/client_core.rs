@@ -20,7 +20,8 @@ pub(crate) fn create_log_seeds() -> Vec<Vec<u8>> {
     let first_send = Some(FirstSend { session: SessionId(9), epoch: Epoch(7), time_ms: 5 });
     let args = Payload::from_json(r#"{"jobId": 7}"#).unwrap();
     let mutation = SavedMutation { name: "accept".into(), args, timeout: Duration::MAX, first_send };
-    let identity = Some(Identity { subject: Some("ann".into()), epoch: Epoch(7) });
+    let identity =
+        Some(Identity { subject: Some("ann".into()), epoch: Epoch(7), issuer: None, cluster_subject: None });
     let state = SavedState { identity, mutations: [(1, mutation.clone())].into() };
     vec![[state.encode_log(), SavedState::encode_line(&[StateChange::Mutation(2, Some(mutation))])].concat()]
 }

@@ -1,12 +1,16 @@
-"""What the client takes from its process: the TLS settings, and randomness after a fork."""
+"""What the client takes from its process: the TLS settings, randomness after a fork, and the task factory."""
 
 import asyncio
 import ssl
 import subprocess
+import types
+from collections.abc import Generator
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
+from typing import Any
 
+import pytest
 from scripted_node import connect_client
 from websockets.asyncio.server import serve
 
@@ -50,3 +54,45 @@ def test_forked_processes_have_their_own_sessions() -> None:
         with ProcessPoolExecutor(1, get_context("fork")) as executor:
             session_ids.add(executor.submit(read_session_id).result())
     assert len(session_ids) == 3
+
+
+def start_task_eagerly(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> asyncio.Future[Any]:
+    """Runs the first step of `coroutine` at once, as `asyncio.eager_task_factory` does from Python 3.12 on."""
+
+    @types.coroutine
+    def continue_coroutine(awaited: object) -> Generator[object, None, None]:
+        yield awaited
+        yield from coroutine.__await__()
+
+    async def run_remaining_steps(awaited: object) -> None:
+        await continue_coroutine(awaited)
+
+    try:
+        return asyncio.Task(run_remaining_steps(coroutine.send(None)), loop=loop, **options)
+    except Exception as error:
+        if not isinstance(error, StopIteration):
+            loop.call_exception_handler({"message": "an eager task failed", "exception": error})
+        return asyncio.Task(asyncio.sleep(0), loop=loop)
+
+
+def test_an_eager_task_reports_a_connection_that_fails_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def refuse_connection(*_arguments: object, **_options: object) -> None:
+        raise OSError("no route")
+
+    async def run_test() -> None:
+        loop = asyncio.get_running_loop()
+        monkeypatch.setattr(loop, "create_connection", refuse_connection)
+        loop.set_task_factory(getattr(asyncio, "eager_task_factory", start_task_eagerly))
+        errors: list[object] = []
+        loop.set_exception_handler(lambda _loop, context: errors.append(context))
+        states: asyncio.Queue[ConnectionState] = asyncio.Queue()
+        async with asyncio.timeout(60), Client(["http://127.0.0.1:1"]) as client:
+            client.on_state_change(states.put_nowait)
+            for _ in range(3):
+                state = await states.get()
+                assert isinstance(state, Reconnecting)
+                assert "no route" in state.reason
+        loop.set_task_factory(None)
+        assert errors == []
+
+    asyncio.run(run_test())

@@ -33,7 +33,8 @@ import {
 import { type Gap, type JoinOptions, Rooms, type Subscriber, type Subscription } from "./rooms.ts";
 import type { MutationEntry, OwnedSlot } from "./store-slot.ts";
 import type { SavedState } from "./stored-value.ts";
-import { readSubject, type TokenProvider } from "./token.ts";
+import { ClientSubject } from "./subject.ts";
+import { readClaims, type TokenProvider } from "./token.ts";
 import { Transport } from "./transport.ts";
 import type { AnyEvents, MutationCall, QueryCall, RoomAddresses } from "./typed.ts";
 import { checkIdentifier } from "./values.ts";
@@ -64,10 +65,7 @@ export class CurlewClient {
   private currentState: ConnectionState = { status: "connecting" };
   private readonly stateListeners = new Set<(state: ConnectionState) => void>();
   private node = "";
-  /** The subject to which every request belongs, once it is known. It is `null` for an anonymous client. */
-  private subject: string | null | undefined;
-  /** Whether this client's own options or token have named `subject`, and not only the saved state. */
-  private isSubjectConfirmed = false;
+  private subject = new ClientSubject();
   /** The epoch of the last `welcome`, and of every pending mutation that was sent. */
   private epoch = "";
   /** `epoch`, or before the first `welcome` that of the saved state. */
@@ -146,7 +144,7 @@ export class CurlewClient {
         WebSocket,
       },
       {
-        acceptSubject: (subject) => this.acceptSubject(subject),
+        acceptToken: (token) => this.acceptToken(token),
         onWelcome: (welcome) => this.handleWelcome(welcome),
         onFrame: (frame, messageLength) => {
           if (this.persistence) this.persistence.deliverFrame(() => this.handleFrame(frame, messageLength));
@@ -163,6 +161,7 @@ export class CurlewClient {
         isListening: () => !this.rooms.isEmpty || !this.liveStore.isEmpty,
         onRefused: (error) => this.closeWith(error),
         getSeenEpoch: () => this.seenEpoch,
+        getRequestBytes: (id) => this.requests.getByteCount(id),
         isAnswerOwed: () =>
           this.requests.unansweredCount > 0 || this.rooms.hasPins || this.delayProbe.isAnswerOwed,
       },
@@ -171,8 +170,9 @@ export class CurlewClient {
       this.persistence = this.createPersistence(saved.slot, options.persistence);
       this.restoreState(saved.state, options.persistence);
     }
-    this.acceptSubject(options.subject);
-    if (typeof token !== "function") this.acceptSubject(token == null ? null : readSubject(token));
+    if (options.subject !== undefined) this.checkSubject(() => this.subject.acceptOption(options.subject));
+    if (token == null) this.checkSubject(() => this.subject.acceptOption(null));
+    else if (typeof token !== "function") this.acceptToken(token);
     // A state listener can be added only after the constructor returns.
     if (this.state.status === "closed" && !this.persistence)
       Promise.resolve().then(() => this.setState(this.state));
@@ -239,7 +239,7 @@ export class CurlewClient {
   private createPersistence(slot: OwnedSlot, options: PersistenceOptions): Persistence {
     return new Persistence(slot, options, {
       captureState: () => ({
-        subject: this.subject,
+        ...this.subject.saved,
         epoch: this.seenEpoch,
         cursor: this.streamCursor,
         hasGap: this.hasSavedGap,
@@ -264,7 +264,8 @@ export class CurlewClient {
 
   /** New mutations get a new session, so that their ids are unused even if `state` is an old copy. */
   private restoreState(state: SavedState, options: PersistenceOptions): void {
-    this.subject = state.subject;
+    const { subject, issuer, clusterSubject } = state;
+    this.subject = new ClientSubject({ subject, issuer, clusterSubject });
     // An imported state has only its cursor, which starts with the epoch.
     this.seenEpoch = state.epoch ?? state.cursor?.split("-")[0];
     this.streamCursor = state.cursor;
@@ -310,7 +311,7 @@ export class CurlewClient {
 
   /** Ends the restored mutations that had failed, once they are known to be this user's. */
   private reportSavedFailures(): void {
-    if (!this.isSubjectConfirmed || this.currentState.status === "closed") return;
+    if (!this.subject.isConfirmed || this.currentState.status === "closed") return;
     for (const request of this.requests.listRequests()) {
       if (request.body.kind === "mutation" && request.body.failure)
         this.requests.abandonRequest(request, new CurlewError(request.body.failure));
@@ -373,7 +374,7 @@ export class CurlewClient {
     const isNotExecuted = cause.outcome === "not_executed" && cause.seq === undefined;
     if (this.persistence && isRetriedMutation(request) && isNotExecuted) {
       // The mutation of another subject than the saved state's leaves the slot at once.
-      const isKept = this.isSubjectConfirmed || this.subject === undefined || cause.code !== "invalid_token";
+      const isKept = this.subject.isConfirmed || !this.subject.isKnown || cause.code !== "invalid_token";
       error = await this.persistence.saveFailure(request.id, isKept ? captureMutation(request) : null, cause);
     }
     this.reportOutcome(request, () => reject(error));
@@ -399,28 +400,30 @@ export class CurlewClient {
   private fetchToken(provider: TokenProvider): ReturnType<TokenProvider> {
     const message =
       "the token provider gave no first token, so the call's user is unknown: set the option subject";
-    for (const request of this.subject === undefined ? this.requests.listRequests() : []) {
+    for (const request of this.subject.isKnown ? [] : this.requests.listRequests()) {
       if (request.body.kind === "mutation" && !isRestored(request))
         this.requests.abandonRequest(request, createSystemError("invalid_token", message));
     }
     return provider.call(this.options);
   }
 
-  /** Closes the client and returns `false` if its requests belong to another subject than `subject`. */
-  private acceptSubject(subject: string | null | undefined): boolean {
-    if (subject === undefined) return true;
-    if (this.subject === undefined) {
-      this.subject = subject;
-      this.persistence?.scheduleSave();
-    }
-    if (subject === this.subject) {
-      this.isSubjectConfirmed = true;
+  /** A token without a `sub` is accepted, since nodes refuse it. */
+  private acceptToken(token: string): boolean {
+    const claims = readClaims(token);
+    return claims === undefined || this.checkSubject(() => this.subject.acceptToken(claims));
+  }
+
+  /** Closes the client and returns `false` if `accept` does, because its requests belong to another user. */
+  private checkSubject(accept: () => boolean): boolean {
+    const previousText = JSON.stringify(this.subject.saved);
+    if (accept()) {
+      if (JSON.stringify(this.subject.saved) !== previousText) this.persistence?.scheduleSave();
       if (this.persistence) this.reportSavedFailures();
       return true;
     }
     const error = createSystemError("invalid_token", "the token must have the subject of the client");
     // The saved state is another user's, so this client's own mutations must not stay in it.
-    for (const request of this.isSubjectConfirmed ? [] : this.requests.listRequests()) {
+    for (const request of this.subject.isConfirmed ? [] : this.requests.listRequests()) {
       if (!isRestored(request)) this.requests.abandonRequest(request, error);
     }
     this.closeWith(error);
@@ -428,7 +431,7 @@ export class CurlewClient {
   }
 
   private handleWelcome({ name, epoch, branch, subject = null }: WelcomeFrame): void {
-    if (!this.acceptSubject(subject)) return;
+    if (!this.checkSubject(() => this.subject.acceptWelcome(subject))) return;
     this.node = name;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.branchSuffix = branch === undefined ? "" : `-${branch}`;

@@ -21,6 +21,8 @@ const DELAY_RETENTION_MS = 5_000;
 const TIMEOUT_RETENTION_MS = 15_000;
 /** A longer pause in a large message counts towards the timeouts of requests. */
 const MAX_TRANSFER_PAUSE_MS = 2_000;
+/** A node sends no `progress` for a smaller request. It is below the node's 4 KiB, since a frame has other fields. */
+const MIN_UPLOAD_BYTES = 3 * 1024;
 /** The silence after which a visible page that listens to a room pings its node. */
 const PAGE_HEARTBEAT_MS = 500;
 const SILENCE_REASON = "the node sent nothing for two heartbeat intervals";
@@ -83,8 +85,10 @@ export class Liveness {
   /** When the probe enters its next stage. */
   private probeAtMs = Infinity;
   private probeStage: "unsent" | "sent" | "overdue" = "unsent";
-  /** Whether the last message showed that a large one is in transit. */
-  private isTransferring = false;
+  /** When the last frame arrived that showed a large message in transit, until that message has passed. */
+  private lastTransferMs: number | undefined;
+  /** Until then an upload counts as running, although other frames arrive between its `progress` frames. */
+  private uploadEndMs = -Infinity;
   private readonly timer = new Timer();
   private timerAtMs = Infinity;
   private readonly heartbeatMs: number;
@@ -120,22 +124,31 @@ export class Liveness {
   }
 
   /** Records a `parts` or `progress` frame, and returns the time that the large message took since the last. */
-  recordTransfer(): number {
-    const elapsedMs = this.isTransferring ? getMonotonicMs() - this.lastReceivedMs : 0;
-    this.recordReceived();
-    this.isTransferring = true;
-    // A ping would only queue behind the large message, so the short delay of a fast link does not apply.
-    this.probeAtMs += PROBE_DELAY_MS;
+  recordTransfer(isUpload: boolean): number {
+    const nowMs = getMonotonicMs();
+    const elapsedMs = nowMs - (this.lastTransferMs ?? nowMs);
+    this.lastTransferMs = nowMs;
+    if (isUpload) this.uploadEndMs = nowMs + MAX_TRANSFER_PAUSE_MS;
+    this.restartProbe();
     return Math.min(elapsedMs, MAX_TRANSFER_PAUSE_MS);
   }
 
+  /** Ends the upload that the answered request may have been. The wait for its retry is no transfer. */
+  recordAnswer(requestBytes = Infinity): void {
+    if (requestBytes >= MIN_UPLOAD_BYTES) this.uploadEndMs = -Infinity;
+  }
+
   recordReceived(): void {
-    this.isTransferring = false;
+    if (getMonotonicMs() >= this.uploadEndMs) this.lastTransferMs = undefined;
+    this.restartProbe();
+  }
+
+  private restartProbe(): void {
     this.lastReceivedMs = getMonotonicMs();
     this.lastReceivedWallMs = Date.now();
     this.probeStage = "unsent";
     this.probeAtMs = this.listener.isAnswerOwed()
-      ? this.lastReceivedMs + this.getProbeTimes().delayMs
+      ? this.getProbeStartMs() + this.getProbeTimes().delayMs
       : Infinity;
     // A background tab's timers may fire once a minute, but its messages still arrive.
     if (this.lastReceivedMs - this.lastSentMs >= this.heartbeatMs / 2) this.sendPing();
@@ -195,7 +208,12 @@ export class Liveness {
 
   private getProbeTimeMs(): number {
     if (this.probeAtMs < Infinity) return this.probeAtMs;
-    return this.lastReceivedMs + this.getIdleProbeDelayMs() + (this.isTransferring ? PROBE_DELAY_MS : 0);
+    return this.getProbeStartMs() + this.getIdleProbeDelayMs();
+  }
+
+  /** A ping would only queue behind a large message, so the short delay of a fast link does not apply. */
+  private getProbeStartMs(): number {
+    return Math.max(this.lastReceivedMs, (this.lastTransferMs ?? -Infinity) + PROBE_DELAY_MS);
   }
 
   private sendPing(): void {

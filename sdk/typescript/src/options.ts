@@ -11,7 +11,7 @@ export interface ClientOptions {
   urls: readonly string[];
   /** A token, or a function that is called at the start, before each expiry and upon `token_expired` or `invalid_token`. */
   token?: string | TokenProvider | undefined;
-  /** The user to whom the client's calls belong. The default is the `sub` claim of its first token. */
+  /** The user to whom the calls belong, as a `sub` claim or as `ctx.auth.subject`. The default is the first token's. */
   subject?: string | undefined;
   /** How long a call or join is retried before it fails. The default is 30,000. */
   timeoutMs?: number;

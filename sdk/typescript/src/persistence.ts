@@ -244,7 +244,7 @@ export class Persistence {
     this.scanTimer.cancel();
     const isStarting = this.phase !== "running";
     const [isConnected, hasMutations] = [this.listener.isConnected(), this.listener.hasMutations()];
-    const { subject } = this.listener.captureState();
+    const subject = this.listener.captureState();
     const allocateRequestId = () =>
       isStarting ? ++this.lastEarlyRequestId : this.listener.allocateRequestId();
     if (await this.slot.scanSlots({ subject, isStarting, isConnected, hasMutations, allocateRequestId }))

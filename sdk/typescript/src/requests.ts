@@ -160,6 +160,12 @@ export class Requests {
     return ++this.lastId;
   }
 
+  /** Returns the size of the pending request of the unanswered frame `frameId`. */
+  getByteCount(frameId: number): number | undefined {
+    const frames = this.unansweredFrames.get(frameId);
+    return frames && this.pending.get(frames.requestId)?.byteCount;
+  }
+
   /** Counts the answer to a frame, and returns its request if that is still pending. */
   recordAnswer(frameId: number): Request | undefined {
     const frames = this.unansweredFrames.get(frameId);

@@ -9,8 +9,9 @@
 
 import { createSessionId, getMonotonicMs } from "./platform.ts";
 import type { ReleaseLock } from "./store-locks.ts";
-import type { SavedMutation, SavedState, Slot, SlotStore, SlotWrite, Subject } from "./stored-value.ts";
+import type { SavedMutation, SavedState, SavedSubject, Slot, SlotStore, SlotWrite } from "./stored-value.ts";
 import { decodeValue, encodeValue, TOMBSTONE_PREFIX } from "./stored-value.ts";
+import { canAdoptMutations, readSavedSubject } from "./subject.ts";
 
 /** Maps the id of a request to its mutation, or to `null` for a deletion. */
 export type MutationChanges = Map<number, SavedMutation | null>;
@@ -27,7 +28,7 @@ export type WriteResult =
 const STALLED_ADOPTER_TIMEOUT_MS = 5_000;
 
 export interface ScanContext {
-  subject: Subject;
+  subject: SavedSubject;
   /** Whether the client's mutations wait while it is blocked. */
   isStarting: boolean;
   isConnected: boolean;
@@ -117,7 +118,9 @@ export class OwnedSlot {
     const needsSlots = ids.some((id) => context.isStarting || holders.get(id) === undefined);
     const allSlots = needsSlots ? await this.store.readSlots(ids) : [];
     const slots = allSlots
-      .filter(({ state }) => [context.subject, undefined].includes(decodeValue<SavedState>(state).subject))
+      .filter(({ state }) =>
+        canAdoptMutations(context.subject, readSavedSubject(decodeValue<SavedState>(state))),
+      )
       .sort((left, right) => left.queuedMs - right.queuedMs);
     // Without shared locks, the client of a slot that is unchanged since `open` is presumed to have crashed.
     const hasEnded = ({ id, revision, isClosed }: Slot) =>

@@ -8,6 +8,7 @@ import { runExclusively } from "./store-locks.ts";
 import { OwnedSlot, waitForClosingSlots } from "./store-slot.ts";
 import type { SavedState, SlotStore } from "./stored-value.ts";
 import { decodeValue, encodeValue, TOMBSTONE_PREFIX } from "./stored-value.ts";
+import { readSavedSubject } from "./subject.ts";
 
 /** `indexedDB`, a key-value storage, or in Node a `FileStorage`. */
 export type ClientStorage = { open(name: string): unknown } | KeyValueStorage | { directory: string };
@@ -26,7 +27,11 @@ export class ClientStore<AppState = unknown> {
     const slots = (await slotStore.readSlots()).sort((left, right) => left.savedMs - right.savedMs);
     const states = slots.map(({ state }) => decodeValue<SavedState>(state)).reverse();
     const subject = states.find((state) => state.subject !== undefined)?.subject;
-    return new this({ ...(states[0] ?? { rooms: [] }), subject }, new OwnedSlot(slotStore, key, slots));
+    const candidates = states.filter((state) => state.subject === subject).map(readSavedSubject);
+    const { issuer, clusterSubject } =
+      candidates.find((saved) => (saved.issuer ?? saved.clusterSubject) !== undefined) ?? {};
+    const state = { ...(states[0] ?? { rooms: [] }), subject, issuer, clusterSubject };
+    return new this(state, new OwnedSlot(slotStore, key, slots));
   }
 
   /** Deletes the mutations, the cursor and the application's state of `key`. Its running clients then close. */

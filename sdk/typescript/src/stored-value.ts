@@ -16,9 +16,18 @@ export interface SavedMutation {
 /** It is `null` for an anonymous client, and `undefined` until a token has named it. */
 export type Subject = string | null | undefined;
 
-/** What a client saves beside its mutations. */
-export interface SavedState {
+/** What is known of the user to whom a client's calls belong. */
+export interface SavedSubject {
+  /** The option `subject`, or else the first token's `sub`. */
   subject?: Subject;
+  /** The `iss` of the tokens whose `sub` is `subject`. */
+  issuer?: string | undefined;
+  /** The subject of every `welcome`. */
+  clusterSubject?: Subject;
+}
+
+/** What a client saves beside its mutations. */
+export interface SavedState extends SavedSubject {
   /** The epoch of the last `welcome`. The next client uses no node that lacks it and has not retired it. */
   epoch?: string | undefined;
   cursor?: string | undefined;

@@ -14,14 +14,20 @@ const MAX_REFRESH_LEAD_MS = 120_000;
 /** Bounds the rate of refreshes when the provider keeps returning a token that is about to expire. */
 const MIN_REFRESH_DELAY_MS = 250;
 
-/** Returns the `sub` claim of `token` unverified, or `undefined` if it has none, in which case nodes refuse it. */
-export function readSubject(token: string): string | undefined {
+export interface TokenClaims {
+  /** It is empty if the token has none. */
+  iss: string;
+  sub: string;
+}
+
+/** Returns the claims of `token` unverified, or `undefined` if it has no `sub`, in which case nodes refuse it. */
+export function readClaims(token: string): TokenClaims | undefined {
   try {
     const bytes = decodeBase64(token.split(".")[1] ?? "");
     // `decodeURIComponent` is the only UTF-8 decoder that every host has.
     const escapes = Array.from(bytes, (byte) => `%${byte.toString(16).padStart(2, "0")}`);
-    const { sub } = JSON.parse(decodeURIComponent(escapes.join("")));
-    return typeof sub === "string" ? sub : undefined;
+    const { iss, sub } = JSON.parse(decodeURIComponent(escapes.join("")));
+    return typeof sub === "string" ? { iss: typeof iss === "string" ? iss : "", sub } : undefined;
   } catch {
     return undefined;
   }
@@ -82,7 +88,7 @@ export class Token {
    * signing key while the client was offline, unless it is malformed.
    */
   recordInvalid(): boolean {
-    const canReplace = this.hasProvider && !this.wasInvalid && readSubject(this.value ?? "") !== undefined;
+    const canReplace = this.hasProvider && !this.wasInvalid && readClaims(this.value ?? "") !== undefined;
     this.wasInvalid = true;
     return canReplace;
   }

@@ -15,7 +15,7 @@ import {
   type ServerFrame,
   type WelcomeFrame,
 } from "./protocol.ts";
-import { readSubject, Token, type TokenProvider } from "./token.ts";
+import { Token, type TokenProvider } from "./token.ts";
 
 /** How long a connection may take to reach `welcome`. Each failure in a row adds a second. */
 const CONNECT_TIMEOUT_MS = 3_000;
@@ -40,8 +40,8 @@ interface TransportOptions {
 }
 
 interface TransportListener {
-  /** Gets the subject of each of the provider's tokens, and returns whether the token may be used. */
-  acceptSubject(subject: string | undefined): boolean;
+  /** Gets each of the provider's tokens, and returns whether it may be used. */
+  acceptToken(token: string): boolean;
   /** Returns the epoch that a node must have or have retired to welcome the client. */
   getSeenEpoch(): string | undefined;
   onWelcome(welcome: WelcomeFrame): void;
@@ -57,6 +57,8 @@ interface TransportListener {
   onStayed(): void;
   /** A node refused the client permanently. */
   onRefused(error: CurlewError): void;
+  /** Returns the size of the pending call or join `id`. */
+  getRequestBytes(id: number): number | undefined;
   isAnswerOwed(): boolean;
   hasRequests(): boolean;
   isListening(): boolean;
@@ -118,7 +120,7 @@ export class Transport {
     this.urlIndex = Math.floor(Math.random() * options.urls.length);
     this.token = new Token(options.token, {
       onFetched: (token) => {
-        if (!listener.acceptSubject(readSubject(token))) return;
+        if (!listener.acceptToken(token)) return;
         if (this.socket !== undefined) this.sendNewToken();
         else if (!this.connectTimer.isRunning) this.openSocket();
       },
@@ -180,7 +182,9 @@ export class Transport {
   handleConnectionError(error: CurlewError): void {
     const isExpired =
       this.canRefreshToken(error) || (hasSystemCode(error, "invalid_token") && this.token.recordInvalid());
-    if (isExpired || isTransient(error)) this.reconnect(describeError(error), isExpired);
+    // A gateway of 0.4.0 reports a late `hello` as `unauthenticated`.
+    const isLateHello = !this.isOpen && hasSystemCode(error, "unauthenticated");
+    if (isExpired || isLateHello || isTransient(error)) this.reconnect(describeError(error), isExpired);
     else this.listener.onRefused(error);
   }
 
@@ -341,7 +345,7 @@ export class Transport {
       this.reconnect("the node did not send welcome as its first frame only");
     } else if (frame.parts || frame.progress) {
       if (frame.progress?.needsToken) this.token.scheduleRefresh(0);
-      this.listener.onTransfer(connection.liveness.recordTransfer());
+      this.listener.onTransfer(connection.liveness.recordTransfer(frame.progress !== undefined));
     } else {
       if (frame.heartbeat) {
         connection.clockOffsetMs = frame.heartbeat.timeMs - getMonotonicMs();
@@ -351,6 +355,9 @@ export class Transport {
       }
       if (frame.authenticated) this.scheduleTokenRefresh(frame.authenticated.tokenExpiresMs);
       if (this.failedProbeCount > 0 && this.isLinkClear(connection, frame)) this.failedProbeCount = 0;
+      const answeredId = (frame.reply ?? frame.joined ?? frame.unwatched)?.id;
+      if (answeredId !== undefined)
+        connection.liveness.recordAnswer(this.listener.getRequestBytes(answeredId));
       // Before the listener, whose callbacks may call `checkForSuspension`.
       connection.liveness.recordReceived();
       if (frame.move)

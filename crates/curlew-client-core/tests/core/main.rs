@@ -10,4 +10,6 @@ mod overload;
 mod rooms;
 mod saving;
 mod simulation;
+mod subjects;
+mod uploads;
 mod watches;

@@ -1,9 +1,10 @@
 //! `Client` against a scripted WebSocket server.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem};
+use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem, TokenSource};
 use curlew_protocol::Encoding;
 use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
@@ -239,5 +240,19 @@ fn invalid_urls_are_refused_by_name() {
     assert!(Endpoints::parse([""; 0]).unwrap_err().to_string().contains("at least one"));
     for url in ["localhost:7000", "127.0.0.1:7000", "ftp://localhost"] {
         assert!(Endpoints::parse([url]).unwrap_err().to_string().contains(url));
+    }
+}
+
+#[tokio::test]
+async fn a_token_provider_that_panics_is_called_again() {
+    let is_first_call = AtomicBool::new(true);
+    let token = TokenSource::from_provider(move || {
+        assert!(!is_first_call.swap(false, Ordering::Relaxed), "the provider's first call fails");
+        async { Ok::<_, String>("opaque".to_owned()) }
+    });
+    let (client, listener) = start_client(ClientOptions { token, ..Default::default() }).await;
+    tokio::select! {
+        stream = accept_stream(&listener) => drop(Peer::welcome_client(stream).await),
+        reply = client.query("get", Payload::EMPTY_OBJECT) => panic!("the client has stopped: {:?}", reply.result),
     }
 }

@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
-use curlew_types::{CallError, SystemCode};
-use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::connection::Phase;
 use super::output::{ConnectionId, DisconnectReason};
 use super::shard::ShardState;
 use super::{closing, deadlines, heartbeats, logins};
@@ -35,17 +32,7 @@ fn check_deadlines(shard: &mut ShardState, id: ConnectionId) {
     } else if has_passed(deadlines::get_token_deadline(shard, connection)) {
         logins::handle_token_deadline(shard, id);
     } else if has_passed(deadlines::get_silence_deadline(shard, connection)) {
-        if connection.phase == Phase::AwaitingHello {
-            let message = format!("hello did not arrive within {:?}", shard.config.hello_timeout);
-            closing::close_with_error(
-                shard,
-                id,
-                CallError::system(SystemCode::Unauthenticated, message),
-                CloseCode::Policy,
-            );
-        } else {
-            closing::disconnect(shard, id, DisconnectReason::HeartbeatTimeout);
-        }
+        closing::disconnect(shard, id, DisconnectReason::HeartbeatTimeout);
     } else if connection.outbox.len() > MAX_UNREAD_REPLY_BYTES {
         closing::disconnect(shard, id, DisconnectReason::SlowConsumer);
     } else {

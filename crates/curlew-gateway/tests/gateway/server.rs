@@ -291,7 +291,7 @@ fn slow_clients_time_out() {
     let (mut slow_head, mut slow_body) = (gateway.connect(), gateway.connect());
     slow_head.write_all(b"GET /healthz HTTP/1.1\r\n").unwrap();
     slow_body.write_all(b"POST /v1/call/emit HTTP/1.1\r\nHost: test\r\nContent-Length: 2\r\n\r\n{").unwrap();
-    assert_eq!(gateway.open_websocket().read_json("closed")["error"]["code"], "unauthenticated");
+    assert_eq!(gateway.open_websocket().read_json("unavailable")["reason"], "heartbeat_timeout");
     assert_eq!(HttpResponse::read(slow_body).into_error(), "400 malformed_request");
     assert_eq!(slow_head.read(&mut [0]).unwrap(), 0);
 }

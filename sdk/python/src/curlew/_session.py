@@ -155,6 +155,8 @@ class Session:
             self._token_task = self._loop.create_task(self._fetch_token(provider))
 
     async def _fetch_token(self, provider: TokenProvider) -> None:
+        # An eager task would otherwise run the provider inside `_flush_outputs`.
+        await asyncio.sleep(0)
         try:
             self._core.handle_token(await provider())
         except (Exception, asyncio.CancelledError) as error:

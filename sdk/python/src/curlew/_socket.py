@@ -5,7 +5,7 @@ import ssl
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import cast
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 
 @dataclass(frozen=True)
@@ -22,7 +22,8 @@ def parse_endpoint(url: str) -> Endpoint:
     if parts.scheme not in ("http", "https", "ws", "wss") or not parts.hostname or parts.query or parts.fragment:
         raise ValueError(f"urls has {url!r}, expected http(s)://HOST:PORT or ws(s)://HOST:PORT")
     has_tls = parts.scheme in ("https", "wss")
-    authority = parts.netloc.encode("idna").decode()
+    user_info, separator, address = parts.netloc.rpartition("@")
+    authority = quote(user_info, safe=":%") + separator + address.encode("idna").decode()
     socket_url = f"{'wss' if has_tls else 'ws'}://{authority}{parts.path.rstrip('/')}/v1/ws"
     return Endpoint(url, parts.hostname, parts.port or (443 if has_tls else 80), has_tls, socket_url)
 
@@ -69,6 +70,8 @@ class Socket(asyncio.Protocol):
         self._on_failure("the node closed the connection" if error is None else f"the connection failed: {error!r}")
 
     async def _open_connection(self, endpoint: Endpoint, ssl_context: ssl.SSLContext | None) -> None:
+        # An eager task would otherwise report a failure before the constructor has returned.
+        await asyncio.sleep(0)
         tls = (ssl_context or True) if endpoint.has_tls else None
         try:
             await asyncio.get_running_loop().create_connection(lambda: self, endpoint.host, endpoint.port, ssl=tls)

@@ -21,13 +21,16 @@ export class ScriptedNode {
   private isBinary = false;
   /** The frames that are not calls. */
   private readonly frames: Record<string, Record<string, unknown>>[] = [];
+  /** The `Authorization` header of the last handshake. */
+  authorization: string | undefined;
   answersHello = true;
   answersPing = true;
 
   /** Returns the URL for the client. */
   async listen(): Promise<string> {
-    this.server.on("connection", (socket) => {
+    this.server.on("connection", (socket, request) => {
       this.socket = socket;
+      this.authorization = request.headers.authorization;
       socket.on("message", (bytes: Buffer, isBinary) => {
         this.isBinary = isBinary;
         const frame = isBinary ? decode(bytes) : JSON.parse(bytes.toString());

@@ -1,5 +1,6 @@
 // Messages that take longer to cross a link than the client's timeout, and than it waits for a ping's answer.
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { launchBrowser } from "../cluster/browser.ts";
 import { serveClientPage } from "../cluster/client-page.ts";
@@ -43,6 +44,17 @@ const SCENARIOS: Record<string, (client: TestedClient) => Promise<void>> = {
   async "a mutation's arguments, with a call behind them"(client) {
     const args = { key: client.key, text: LARGE_TEXT, count: 0 };
     await Promise.all([client.sendRequest({ op: "mutate", name: "emitText", args }), client.appendValues(1)]);
+  },
+
+  async "a mutation's arguments, while events arrive"(client) {
+    await client.joinLedger();
+    const args = { key: client.key, text: LARGE_TEXT, count: 0 };
+    let isUploading = true;
+    const emitEvents = async () => {
+      while (isUploading) await Promise.all([client.callDirectly("append", { value: 0 }), sleep(20)]);
+    };
+    const upload = client.sendRequest({ op: "mutate", name: "emitText", args });
+    await Promise.all([upload.finally(() => (isUploading = false)), emitEvents()]);
   },
 
   async "an event, with a reply behind it"(client) {

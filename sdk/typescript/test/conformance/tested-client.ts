@@ -47,6 +47,8 @@ export class TestedClient {
       fetchToken?: () => Promise<string | null>;
       isReachable?: boolean;
       bytesPerS?: number;
+      /** What precedes the `@` in each URL. */
+      userInfo?: string;
     } = {},
   ): Promise<TestedClient> {
     const proxies = (options.urls ?? cluster.urls).map((url) => new NodeProxy(url));
@@ -54,7 +56,10 @@ export class TestedClient {
       proxy.isRefusing = options.isReachable === false;
       proxy.bytesPerS = options.bytesPerS ?? Infinity;
     }
-    const urls = await Promise.all(proxies.map((proxy) => proxy.listen()));
+    const proxyUrls = await Promise.all(proxies.map((proxy) => proxy.listen()));
+    const urls = proxyUrls.map((url) =>
+      options.userInfo ? url.replace("//", `//${options.userInfo}@`) : url,
+    );
     const config = { timeoutMs: WAIT_OPTIONS.timeout, ...options, urls };
     const client = new TestedClient(name, config, proxies, cluster, options.fetchToken ?? cluster.mintToken);
     onTestFinished(() => {

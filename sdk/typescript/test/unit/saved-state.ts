@@ -57,6 +57,6 @@ export async function readAppState(storage: TestStorage): Promise<unknown> {
   return (await ClientStore.open(new TestStorage(storage.text), "key")).appState;
 }
 
-export function createToken(subject: string): string {
-  return `header.${Buffer.from(JSON.stringify({ sub: subject })).toString("base64url")}.signature`;
+export function createToken(subject: string, iss?: string): string {
+  return `header.${Buffer.from(JSON.stringify({ iss, sub: subject })).toString("base64url")}.signature`;
 }

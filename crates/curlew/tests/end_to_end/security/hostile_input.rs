@@ -139,6 +139,6 @@ fn check_hostile_input(cluster: &LocalCluster, url: &str) {
         is_done.store(true, Ordering::Relaxed);
         assert!(results.iter().all(Result::is_ok));
     });
-    silent_socket.expect_error("closed", "unauthenticated");
+    assert_eq!(silent_socket.read_frame("unavailable")["reason"], "heartbeat_timeout");
     drop(slow_streams);
 }

@@ -1,0 +1,71 @@
+//! Whose saved mutations a client sends, when login services prefix their subjects.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use curlew_client_core::{ClientCore, CoreConfig, SavedState};
+use curlew_protocol::frame::ServerFrame;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::harness::{ENDPOINT_COUNT, EPOCH, Harness, create_reply, create_welcome};
+
+/// Runs a client of `issuer`'s user `ann` with one mutation, and returns how many mutations it sends.
+fn run_client(state: &mut SavedState, option: &str, issuer: &str, cluster_subject: Option<&str>) -> usize {
+    let config = CoreConfig { subject: Some(option.into()), ..CoreConfig::default() };
+    let mut harness = Harness::new(ClientCore::with_token_provider(config, ENDPOINT_COUNT, 1));
+    harness.core.restore_state(harness.now, SavedState::decode_log(&state.encode_log()).unwrap()).unwrap();
+    let mut save_changes = |harness: &mut Harness| {
+        while let Some(changes) = harness.core.start_save() {
+            state.apply_changes(changes);
+            harness.core.finish_save(harness.now, true);
+        }
+    };
+    harness.start_mutation();
+    save_changes(&mut harness);
+    let claims = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"iss": "{issuer}", "sub": "ann"}}"#));
+    harness.core.handle_token(harness.now, Ok(format!("header.{claims}.signature")));
+    let mut welcome = create_welcome(EPOCH, None);
+    if let ServerFrame::Welcome { subject, .. } = &mut welcome
+        && cluster_subject.is_some()
+        && !harness.core.is_closed()
+    {
+        *subject = cluster_subject.map(Into::into);
+        harness.reconnect(welcome);
+    }
+    save_changes(&mut harness);
+    let sent_ids = harness.take_call_ids();
+    // The next session's mutation follows the replies, whose effects are not saved.
+    sent_ids.iter().for_each(|&id| harness.deliver_frame(create_reply(id, None, Some(1))));
+    sent_ids.len() + harness.take_call_ids().len()
+}
+
+#[test]
+fn another_services_user_neither_sends_nor_adds_saved_mutations() {
+    for first_cluster_subject in [None, Some("staff:ann")] {
+        let mut state = SavedState::default();
+        run_client(&mut state, "ann", "staff", first_cluster_subject);
+        assert_eq!(run_client(&mut state, "ann", "drivers", Some("drivers:ann")), 0);
+        assert_eq!(run_client(&mut state, "ann", "staff", Some("staff:ann")), 2);
+    }
+}
+
+#[test]
+fn a_new_issuer_with_the_same_subjects_sends_saved_mutations() {
+    let mut state = SavedState::default();
+    run_client(&mut state, "ann", "staff", Some("staff:ann"));
+    assert_eq!(run_client(&mut state, "ann", "renamed", Some("staff:ann")), 2);
+}
+
+#[test]
+fn a_log_of_0_4_0_belongs_to_the_subject_of_its_welcome() {
+    for (subject, other_subject) in [("ann", "staff:ann"), ("staff:ann", "ann")] {
+        let epoch = serde_json::to_string(&EPOCH).unwrap();
+        let mutation = r#"{"name":"add","args":"gA==","timeout":{"secs":30,"nanos":0},"first_send":null}"#;
+        let json = format!(
+            r#"[{{"identity":{{"subject":"{subject}","epoch":{epoch}}}}},{{"mutation":[1,{mutation}]}}]"#
+        );
+        let log = format!("curlew client log 1\n{:016x} {json}\n", xxh3_64(json.as_bytes()));
+        let state = SavedState::decode_log(log.as_bytes()).unwrap();
+        assert_eq!(run_client(&mut state.clone(), subject, "staff", Some(other_subject)), 0);
+        assert_eq!(run_client(&mut state.clone(), subject, "staff", Some(subject)), 2);
+    }
+}

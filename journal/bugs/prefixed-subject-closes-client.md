@@ -1,0 +1,34 @@
+# No client library connects with a token of `--login-file`
+
+**Found by** an independent model tester of the client libraries.
+
+## How it showed
+
+With the login file of the guide, every client closed at its first `welcome` with `invalid_token`, although HTTP accepted the token. No value
+of the option `subject` helped. No test had connected a client library with an outside login.
+
+## Cause
+
+A client kept one subject, and compared the option, each token's `sub`, each `welcome` and the saved state with it. A `welcome` has the login
+service's prefix, and the token does not.
+
+## Fix
+
+A client now keeps three values (`subject.ts`, `subject.rs`), and saves them: the option or `sub`, the tokens' `iss`, and the subject of its
+`welcome`. Every `welcome` must equal the first. The option may have the prefix or not, because Kotlin programs of 0.4.0 with a fixed token had
+to give it, and all others had to leave it out.
+
+Two simpler designs were rejected. With the bare `sub` in `welcome`, a client could change between two services' users with an equal `sub`. A
+strict comparison of `iss` would lock every saved state out when an operator renames an issuer and keeps the subjects, which 0.4.0 allowed. So
+another `iss` is refused only while the client knows no `welcome` to compare with.
+
+A state of 0.4.0 that has an epoch was welcomed with exactly its subject, so it needs no migration.
+
+## Cost
+
+Both stored formats have two more optional fields, which 0.4.0 ignores. A state that has never connected is refused after its issuer is renamed.
+
+## Tests
+
+`logins.test.ts` of the conformance suite runs the guide's own file, an empty prefix and `--jwt-issuer` through every client, with fixed and
+provided tokens and each form of the option. `saved-subject.test.ts` and the core's `subjects.rs` cover the stores.

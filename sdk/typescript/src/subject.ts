@@ -1,0 +1,78 @@
+// Decides whether an option, a token, a `welcome` or a saved slot is of the user to whom a client's calls belong.
+//
+// With `--login-file`, the cluster's subject is a prefix and the token's `sub`, and only a `welcome` tells that prefix.
+
+import type { SavedState, SavedSubject, Subject } from "./stored-value.ts";
+import type { TokenClaims } from "./token.ts";
+
+/** An earlier library saved no `clusterSubject`, and accepted only a `welcome` with `subject`. */
+export function readSavedSubject(state: SavedState): SavedSubject {
+  const wasWelcomed = (state.epoch ?? state.cursor) !== undefined;
+  const { subject, issuer, clusterSubject = wasWelcomed ? subject : undefined } = state;
+  return { subject, issuer, clusterSubject };
+}
+
+/** Returns whether the mutations of `slot` are known to be those of `client`'s user. */
+export function canAdoptMutations(client: SavedSubject, slot: SavedSubject): boolean {
+  if (slot.subject === undefined) return true;
+  if (slot.subject !== client.subject) return false;
+  if (slot.clusterSubject !== undefined && client.clusterSubject !== undefined)
+    return slot.clusterSubject === client.clusterSubject;
+  if (slot.issuer === undefined) return slot.clusterSubject === undefined;
+  return client.issuer === undefined ? client.clusterSubject === slot.subject : client.issuer === slot.issuer;
+}
+
+/** Each `accept` method returns `false` for another user. */
+export class ClientSubject {
+  /** Whether this client's own options or token have named the user, and not only the saved state. */
+  isConfirmed = false;
+  /** The claims of the last accepted token. */
+  private claims: TokenClaims | undefined;
+  private hasOption = false;
+
+  constructor(readonly saved: SavedSubject = {}) {}
+
+  get isKnown(): boolean {
+    return this.saved.subject !== undefined;
+  }
+
+  /** `subject` is the option, or `null` for a client without a token. */
+  acceptOption(subject: Subject): boolean {
+    this.hasOption = true;
+    if (!this.acceptName(subject)) return false;
+    this.isConfirmed = true;
+    return true;
+  }
+
+  acceptToken(claims: TokenClaims): boolean {
+    const { saved } = this;
+    if (claims.sub !== (this.claims ?? claims).sub) return false;
+    if (this.acceptName(claims.sub)) {
+      saved.issuer ??= claims.iss;
+      const isSameIssuer = claims.iss === saved.issuer;
+      this.isConfirmed = isSameIssuer || (this.isConfirmed && this.claims !== undefined);
+      // Two issuers may share their subjects, which only a comparison of two `welcome` frames shows.
+      if (!isSameIssuer && saved.clusterSubject === undefined) return false;
+    } else if (!(this.hasOption && saved.subject?.endsWith(claims.sub))) {
+      return false;
+    }
+    this.claims = claims;
+    return true;
+  }
+
+  acceptWelcome(subject: string | null): boolean {
+    const { saved, claims } = this;
+    const hasPrefix = claims !== undefined && claims.sub === saved.subject && subject?.endsWith(claims.sub);
+    if (!(hasPrefix || this.acceptName(subject))) return false;
+    if (saved.clusterSubject !== undefined && saved.clusterSubject !== subject) return false;
+    saved.clusterSubject = subject;
+    if (saved.issuer !== undefined && claims) saved.issuer = claims.iss;
+    this.isConfirmed = true;
+    return true;
+  }
+
+  private acceptName(subject: Subject): boolean {
+    if (this.saved.subject === undefined) this.saved.subject = subject;
+    return subject === this.saved.subject;
+  }
+}

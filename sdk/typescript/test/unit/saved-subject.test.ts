@@ -1,0 +1,56 @@
+// Whose saved mutations a client sends, when login services prefix their subjects.
+
+import { expect, test, vi } from "vitest";
+import { settleCall } from "./harness.ts";
+import { commitMutations, createToken, startClient, TestStorage } from "./saved-state.ts";
+
+/** Starts a client of `issuer`'s user `ann` with the mutation `name`. */
+async function startMutation(storage: TestStorage, issuer: string, name: string) {
+  const harness = await startClient(storage, {}, createToken("ann", issuer));
+  return { harness, outcome: settleCall(harness.client.mutate(name)) };
+}
+
+async function saveMutation(storage: TestStorage, isWelcomed: boolean): Promise<void> {
+  const { harness } = await startMutation(storage, "staff", "saved");
+  if (isWelcomed) await harness.acceptConnection({ subject: "staff:ann" });
+  harness.client.close();
+  await vi.advanceTimersByTimeAsync(100);
+}
+
+async function listCommittedNames(storage: TestStorage, issuer: string, subject: string): Promise<string[]> {
+  const { harness } = await startMutation(storage, issuer, "own");
+  const isClosed = harness.client.state.status === "closed";
+  const frames = isClosed ? [] : await commitMutations(await harness.acceptConnection({ subject }));
+  await vi.advanceTimersByTimeAsync(100);
+  return frames.map(({ name }) => name);
+}
+
+test.for([false, true])(
+  "another service's user neither sends nor adds any (welcomed: %s)",
+  async (isWelcomed) => {
+    const storage = new TestStorage();
+    await saveMutation(storage, isWelcomed);
+    expect(await listCommittedNames(storage, "drivers", "drivers:ann")).toEqual([]);
+    expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
+  },
+);
+
+test("a new issuer with the same subjects sends them", async () => {
+  const storage = new TestStorage();
+  await saveMutation(storage, true);
+  expect(await listCommittedNames(storage, "renamed", "staff:ann")).toEqual(["saved", "own"]);
+});
+
+test.for([false, true])(
+  "a running client of another service adopts none (welcomed: %s)",
+  async (isWelcomed) => {
+    const storage = new TestStorage();
+    const { harness } = await startMutation(storage, "drivers", "own");
+    // No timer has run, so this client opens an empty store too.
+    await saveMutation(storage, isWelcomed);
+    const socket = await harness.acceptConnection({ subject: "drivers:ann" });
+    await vi.advanceTimersByTimeAsync(2_000);
+    expect((await commitMutations(socket)).map(({ name }) => name)).toEqual(["own"]);
+    expect(storage.text).toContain("ssaved");
+  },
+);
