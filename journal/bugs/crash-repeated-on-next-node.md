@@ -52,6 +52,12 @@ The costs: `verify` takes twice as long and pins its version for that time. A no
 
 Tests: `crashes` in `curlew-gateway`, `crash_report` in `curlew-node`, `a_verification_does_not_hash_again_after_a_crash_in_its_hash` and `router::verification` in `curlew-replica`.
 
+## The search for a call's outcome
+
+A model review of the journal noted that this search had no id since it was batched, and that it preceded the check for blame. Giving it the call's id would not help, because a blamed call is searched in order to record its failure.
+So the search has an id of its own, and the executor refuses such a call on arrival, with the outcome `unknown`. A batch's search cannot name one call. Its crash blames the batch, and while anything is blamed the nodes search
+for each call alone, which is slower. So a call that arrives alone stops one node, and one in a batch two. No trigger is known. Test: `a_call_whose_search_is_blamed_is_refused_without_a_search`.
+
 ## Open
 
 - **The applier cannot be fixed by blame.** A record is applied only after it has committed, so its caller may have been answered, and later records were computed on top of it. A node that skips it has lost a

@@ -6,10 +6,10 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::time::Duration;
 
 use curlew_state::TaskPosition;
-use curlew_types::CallError;
+use curlew_types::{CallError, SystemCode};
 use serde::{Deserialize, Serialize};
 
-use crate::Mutation;
+use crate::{Mutation, Outbox, ReceivedMutation};
 
 /// How long after a crash its request or task fails instead of running. An idempotency key is kept as long.
 pub const BLAME_RETENTION: Duration = Duration::from_secs(600);
@@ -25,6 +25,15 @@ thread_local! {
 pub struct WorkId(pub u64);
 
 impl WorkId {
+    /// The search for the stored outcomes of several calls at once, which cannot tell in which of them it crashed.
+    pub(crate) const BATCH_SEARCH: Self = Self(0);
+
+    /// Returns the id of the search for this call's stored outcome. Unlike a blamed call, one whose search is blamed
+    /// cannot even get the record of a failure.
+    pub(crate) fn to_search_id(self) -> Self {
+        Self(!self.0)
+    }
+
     /// Returns the request or task that this thread is running. A signal handler may call it.
     pub fn get_running() -> Option<Self> {
         RUNNING_WORK.get()
@@ -86,6 +95,15 @@ impl BlamedWork {
     pub fn contains(&self, get_id: impl FnOnce() -> WorkId) -> bool {
         let id = (!self.0.is_empty()).then(get_id);
         self.0.iter().any(|(blamed, _)| Some(*blamed) == id)
+    }
+
+    /// Removes each of `calls` whose search is blamed. Its outcome stays unknown, and its caller may send it again.
+    pub(crate) fn refuse_blamed_searches(&self, calls: &mut Vec<ReceivedMutation>, outbox: &mut Outbox) {
+        for call in calls.extract_if(.., |call| self.contains(|| call.summary.work_id.to_search_id())) {
+            let message =
+                "a node crashed in the search for this call's outcome, so the nodes refuse it for a time";
+            outbox.refuse(call.address, CallError::system(SystemCode::Overloaded, message).into_unknown());
+        }
     }
 
     /// Runs `run` as the work `id`, or fails without running it if that work is blamed.

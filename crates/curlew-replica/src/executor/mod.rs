@@ -318,7 +318,11 @@ impl StateMachine for Executor {
                 self.expire_work(now.monotonic, outbox);
             }
             // Without a permit they wait for the next `SetClock`, since a new leader is about to get one.
-            ExecutorInput::Calls(calls) => self.scheduler.sequencer.table.insert_calls(calls, outbox),
+            ExecutorInput::Calls(mut calls) => {
+                let sequencer = &mut self.scheduler.sequencer;
+                sequencer.blamed_work.refuse_blamed_searches(&mut calls, outbox);
+                sequencer.table.insert_calls(calls, outbox)
+            }
             ExecutorInput::SlowCallFinished(result) => {
                 let sequencer = &mut self.scheduler.sequencer;
                 sequencer.slow_runs.finish_run(now.monotonic, result, &mut sequencer.table)

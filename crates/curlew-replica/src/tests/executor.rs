@@ -251,6 +251,25 @@ fn a_call_with_4096_waiting_attempts_gets_no_more_and_commits_once() {
 }
 
 #[test]
+fn a_call_whose_search_is_blamed_is_refused_without_a_search() {
+    let mut leader = Leader::new(create_state(), Duration::ZERO, 1);
+    leader.grant_permit();
+    let (mut calls, mut blamed_work) =
+        ([1, 2].map(|id| create_call("noop", id)), crate::BlamedWork::default());
+    let search_id = WorkId::from_call(&calls[0]).to_search_id();
+    blamed_work.insert(leader.now, search_id);
+    crate::Mutation::prepare_batch(&mut calls, &leader.state.publish(), &blamed_work);
+    assert_eq!(calls.each_ref().map(|call| call.preparation.is_some()), [false, true]);
+
+    leader.send_input(ExecutorInput::Blame(search_id));
+    let (calls, mut outbox) = (calls.map(|call| receive_call(leader.now, call)), Outbox::new("n1".into()));
+    leader.executor.handle_input(create_now(leader.now), ExecutorInput::Calls(calls.into()), &mut outbox);
+    leader.handle_outputs(&mut outbox);
+    (0..4).for_each(|_| leader.run_step(Duration::ZERO));
+    assert_eq!((leader.committed, leader.reply_outcomes), (vec!["noop".into()], vec![ErrorOutcome::Unknown]));
+}
+
+#[test]
 fn blamed_tasks_commit_as_failures_without_running() {
     let mut crashed_leader = start_with_tasks();
     (0..2).for_each(|_| crashed_leader.run_step(Duration::ZERO));
