@@ -107,10 +107,25 @@ impl Fixture {
         fixture
     }
 
+    fn read_expected_contents(&self, name: &str) -> Value {
+        serde_json::from_slice(&fs::read(self.get_path(&format!("{name}.json"))).unwrap()).unwrap()
+    }
+
+    /// The restart replays batches of both cluster versions, and the deploy needs the latest.
+    fn check_restart_and_deploy(&self, cluster: &mut LocalCluster, name: &str) {
+        let admin = create_caller(cluster, "admin", "admin");
+        admin.call("openShop", json!({ "name": "last", "articleCount": 1 }));
+        admin.call("closeShop", json!({ "name": "last" }));
+        cluster.nodes_mut()[0].kill().unwrap();
+        cluster.start_all().unwrap();
+        let contents = create_caller(cluster, "admin", "admin").call("readContents", "{}");
+        assert_eq!(contents, self.read_expected_contents(name), "the contents of the upgraded {name}");
+        cluster.run_admin_command(["deploy", STORED_DIRECTORY, "--upgrade-timeout=2s"]).unwrap();
+    }
+
     /// Compares the contents, and checks that the stored code, serial, unique index and reference still work.
     fn check_contents(&self, cluster: &LocalCluster, name: &str) {
-        let expected = fs::read(self.get_path(&format!("{name}.json"))).unwrap();
-        let expected: Value = serde_json::from_slice(&expected).unwrap();
+        let expected = self.read_expected_contents(name);
         let admin = create_caller(cluster, "admin", "admin");
         assert_eq!(admin.call("readContents", "{}"), expected, "the contents of the {name}");
         // A node that took its checkpoint for damaged would reach the same contents from its log.
@@ -135,11 +150,14 @@ impl Fixture {
             copy_files(&self.get_path(name), &cluster.data_directory(0));
             cluster.start_all().unwrap();
             self.check_contents(&cluster, name);
+            assert_eq!(cluster.run_admin_command(["upgrade", "finalize"]).unwrap(), "cluster version 2");
+            self.check_restart_and_deploy(&mut cluster, name);
         }
         let mut cluster = prepare_node();
         cluster.nodes_mut()[0].start().unwrap();
         cluster.run_admin_command(["restore".into(), self.get_path("backup")]).unwrap();
         self.check_contents(&cluster, "backup");
+        self.check_restart_and_deploy(&mut cluster, "backup");
         // A new archive must hold a backup that has never been restored.
         fs::remove_file(self.get_path("backup/restored-1")).unwrap();
     }
