@@ -4,6 +4,7 @@ import {
   chargeCard,
   confirmDelivery,
   couriers,
+  listOffers,
   offers,
   orders,
   refundCharge,
@@ -112,4 +113,34 @@ test("wrong PINs count against the rate limit", (app) => {
   expect(enterPin("4711")).toThrow("rate_limited");
   app.advanceTime(60_000);
   enterPin("4711")();
+});
+
+test("a repeated cancellation succeeds, whatever the charge in flight returns", (app) => {
+  app.setEnv(env);
+  app.stubResponses(refundCharge, () => ({}));
+  for (const [status, expectedState] of [
+    [200, "refunded"],
+    [402, "cancelled"],
+  ] as const) {
+    app.stubResponses(chargeCard, () => {
+      sendSigned(app, "DELETE", "/orders/acme/7");
+      return { status, body: '{"id": "ch_1"}' };
+    });
+    sendOrder(app);
+    app.advanceTime(1000);
+    expect(sendSigned(app, "DELETE", "/orders/acme/7")).toEqual(200);
+    expect(app.db.get(orders, "acme/7")?.state).toEqual(expectedState);
+    app.db.delete(orders, "acme/7");
+  }
+});
+
+test("a taken order leaves the index range that each courier's list reads", (app) => {
+  const [ann, bob] = [connectCourier(app, "ann", 0), connectCourier(app, "bob", 1)];
+  app.db.insert(orders, { id: "a", cents: 1, x: 0, y: 0, pin: "4711", state: "offered" });
+  for (const courier of ["ann", "bob"]) app.db.insert(offers, { orderId: "a", courier, isOpen: true });
+  expect(bob.query(listOffers)).toEqual(["a"]);
+  ann.mutate(acceptOffer, { orderId: "a" });
+  expect(app.db.scan(offers, { index: "byCourier", prefix: ["bob", true] })).toEqual([]);
+  expect(bob.query(listOffers)).toEqual([]);
+  expect(() => bob.mutate(acceptOffer, { orderId: "a" })).toThrow("taken");
 });

@@ -35,7 +35,7 @@ export function offerOrder(ctx: MutationContext, { id: orderId, x, y }: Row<type
     )
     .sort((a, b) => a.distanceKm - b.distanceKm);
   for (const { courier } of nearest.slice(0, OFFER_COUNT)) {
-    ctx.db.insert(offers, { orderId, courier });
+    ctx.db.insert(offers, { orderId, courier, isOpen: true });
     ctx.tasks.schedule(sendPush, { orderId, courier });
   }
   ctx.db.update(orders, orderId, { state: "offered" });
@@ -54,9 +54,8 @@ export const listOffers = query({
   access: ["courier"],
   handler: (ctx) =>
     ctx.db
-      .scan(offers, { index: "byCourier", prefix: [ctx.auth.subject] })
-      .map(({ orderId }) => orderId)
-      .filter((orderId) => ctx.db.get(orders, orderId)?.state === "offered"),
+      .scan(offers, { index: "byCourier", prefix: [ctx.auth.subject, true] })
+      .map(({ orderId }) => orderId),
 });
 
 export const acceptOffer = mutation({
@@ -65,6 +64,8 @@ export const acceptOffer = mutation({
   handler(ctx, { orderId }) {
     if (ctx.db.get(orders, orderId)?.state !== "offered") throw new AppError("taken", "The order is taken.");
     ctx.db.update(orders, orderId, { state: "assigned", courier: ctx.auth.subject });
+    for (const { courier } of ctx.db.scan(offers, { prefix: [orderId] }))
+      ctx.db.update(offers, [orderId, courier], { isOpen: false });
   },
 });
 

@@ -28,7 +28,8 @@ export const chargeCard = action({
   }),
   handler(ctx, { orderId }, response) {
     if (!response.ok) {
-      ctx.db.update(orders, orderId, { state: response.isUncertain ? "review" : "unpaid" });
+      const declinedState = ctx.db.get(orders, orderId)?.isCancelled ? "cancelled" : "unpaid";
+      ctx.db.update(orders, orderId, { state: response.isUncertain ? "review" : declinedState });
       return;
     }
     const chargeId: string = response.json().id;

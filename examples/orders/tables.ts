@@ -11,6 +11,8 @@ export const orders = table(
     y: t.float(),
     pin: t.string(),
     state: t.enum(["new", "unpaid", "review", "offered", "assigned", "delivered", "cancelled", "refunded"]),
+    /** It stays set while `state` follows the charge and its refund. */
+    isCancelled: t.bool().default(false),
     chargeId: t.nullable(t.string()),
     courier: t.nullable(t.string()),
   },
@@ -23,6 +25,12 @@ export const couriers = table(
 );
 
 export const offers = table(
-  { orderId: t.ref(orders), courier: t.ref(couriers), isNotified: t.bool().default(false) },
-  { primaryKey: ["orderId", "courier"], indexes: { byCourier: { fields: ["courier"] } } },
+  {
+    orderId: t.ref(orders),
+    courier: t.ref(couriers),
+    isNotified: t.bool().default(false),
+    /** Whether no courier has taken the order. The index has it, so that a list reads no past offer. */
+    isOpen: t.bool().default(false),
+  },
+  { primaryKey: ["orderId", "courier"], indexes: { byCourier: { fields: ["courier", "isOpen"] } } },
 );

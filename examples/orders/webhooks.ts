@@ -33,10 +33,11 @@ export const cancelOrder = endpoint({
   verify: verifySignature,
   handler(ctx, { params }) {
     const order = ctx.db.get(orders, `${params.merchant}/${params.reference}`);
+    if (order?.isCancelled) return { body: "cancelled" };
     if (order?.state !== "new") return { status: 409, body: "only a new order can be cancelled" };
     // If the charge is already in flight, this does nothing, and its handler refunds it.
     ctx.tasks.cancel(`charge:${order.id}`);
-    ctx.db.update(orders, order.id, { state: "cancelled" });
+    ctx.db.update(orders, order.id, { state: "cancelled", isCancelled: true });
     return { body: "cancelled" };
   },
 });
