@@ -1,5 +1,5 @@
 import { expect, type TestSubscription, test } from "@curlew/server/testing";
-import { ban, club, getClaims, lobby, members, post, setMembership } from "./app";
+import { addNote, ban, club, getClaims, lobby, members, notes, post, setMembership } from "./app";
 
 const takeNotes = (subscription: TestSubscription) => subscription.takeEvents().map(({ data }) => data);
 
@@ -57,4 +57,28 @@ test("claims that a gateway refuses are refused", (app) => {
   for (const identity of [{ subject: "" }, { subject: "ann", claims: { nbf: app.now / 1000 + 3600 } }]) {
     expect(() => app.as(identity).query(getClaims)).toThrow("invalid_token");
   }
+});
+
+test("a connection ends when its token is revoked or expires", (app) => {
+  const startMs = app.now;
+  const ann = app.as({ subject: "ann", roles: ["driver"] }).connect();
+  app.as({ subject: "bob", roles: ["driver"], claims: { exp: startMs / 1000 + 60 } }).connect();
+  app.as({ subject: "cy", roles: ["driver"] }).connect();
+  app.advanceTime(100);
+  app.mutate(ban, { subject: "ann" });
+  app.advanceTime(1000);
+  app.as({ subject: "ann", roles: ["driver"] }).connect();
+  // This connection has ended, so the new one stays open.
+  ann.disconnect();
+  app.advanceTime(3_600_000);
+  expect(app.db.scan(notes, {}).map(({ text }) => text)).toEqual([
+    `ann ${startMs + 600}`,
+    `bob ${startMs + 60_500}`,
+  ]);
+});
+
+test("tasks that a task schedules for past times run in the order of those times", (app) => {
+  app.tasks.schedule(addNote, { text: "first", agesMs: [10, 3000, 200] });
+  app.advanceTime(10);
+  expect(app.db.scan(notes, {}).map(({ text }) => text)).toEqual(["first", "3000", "200", "10"]);
 });

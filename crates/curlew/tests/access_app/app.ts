@@ -1,6 +1,6 @@
 // Each way in which a caller loses its access, for the tests of `curlew test`.
 
-import { mutation, query, room, t, table, task } from "@curlew/server";
+import { mutation, presence, query, room, t, table, task } from "@curlew/server";
 
 export const members = table({ user: t.string(), untilMs: t.int() }, { primaryKey: "user" });
 export const lobby = room({ key: null, events: { note: t.string() }, access: "public" });
@@ -36,5 +36,23 @@ export const setMembership = task({
   handler(ctx, member) {
     ctx.db.upsert(members, member);
     ctx.emit(club, null, "note", member.untilMs === 0 ? "removed" : "added");
+  },
+});
+
+export const notes = table({ id: t.serial(), text: t.string() }, { primaryKey: "id" });
+
+export const driverPresence = presence({
+  roles: ["driver"],
+  graceMs: 500,
+  onOffline: (ctx, subject) => void ctx.db.insert(notes, { text: `${subject} ${ctx.now}` }),
+});
+
+/** Schedules itself for each of `agesMs` before now. */
+export const addNote = task({
+  args: { text: t.string(), agesMs: t.array(t.int()).default([]) },
+  handler(ctx, { text, agesMs }): void {
+    ctx.db.insert(notes, { text });
+    for (const ageMs of agesMs)
+      ctx.tasks.schedule(addNote, { text: String(ageMs) }, { atMs: ctx.now - ageMs });
   },
 });

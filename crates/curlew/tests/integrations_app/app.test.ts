@@ -119,3 +119,20 @@ test("a presence callback that throws still changes the state", (app) => {
   app.advanceTime(5000);
   expect(app.query(listNotes, { topic: "ann" })).toEqual(["online", "online"]);
 });
+
+test(
+  "a response past a size limit is uncertain, and is not retried",
+  (app) => {
+    for (const [topic, response] of Object.entries({
+      body: { body: new Uint8Array((1 << 20) + 1) },
+      head: { headers: { "x-padding": "x".repeat(1 << 17) } },
+    })) {
+      const requests = app.stubResponses(send, () => response);
+      app.mutate(schedule, { topic, url });
+      app.advanceTime(1000);
+      const [note] = app.query(listNotes, { topic }) as { status: number; isUncertain: boolean }[];
+      expect([requests.length, note?.status, note?.isUncertain]).toEqual([1, 0, true]);
+    }
+  },
+  { env },
+);

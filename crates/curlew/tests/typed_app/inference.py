@@ -1,11 +1,19 @@
 """Uses the generated api.py on a cluster. Under `mypy --strict`, each `type: ignore` must suppress an error."""
 
 import asyncio
+import enum
 import sys
 from typing import assert_type
 
 import api
 from curlew import Client, Event
+
+
+class Team(str, enum.Enum):  # noqa: UP042
+    RED = "red"
+
+
+assert api.untyped(Team.RED) == api.untyped("red")
 
 
 def check_wrong_code(client: Client, item: api.ItemsRow) -> None:

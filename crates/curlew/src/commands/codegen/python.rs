@@ -26,7 +26,11 @@ class _Omitted(_enum.Enum):
 
 
 def _drop_omitted(args: _b.dict[_b.str, _b.object]) -> _b.dict[_b.str, _b.object]:
-    return {name: value for name, value in args.items() if value is not _Omitted.OMITTED}"#;
+    return {name: value for name, value in args.items() if value is not _Omitted.OMITTED}
+
+
+def _format_key(key: _b.object) -> _b.str:
+    return _b.str(key.value if _b.isinstance(key, _enum.Enum) else key)"#;
 
 struct Generator<'a> {
     manifest: &'a Manifest,
@@ -145,7 +149,7 @@ impl Generator<'_> {
         }
         let event_union =
             if event_types.is_empty() { "_t.Never".to_owned() } else { event_types.join(" | ") };
-        let keyed_address = format!("{} + _b.str(key)", quote_string(&format!("{address_name}:")));
+        let keyed_address = format!("{} + _format_key(key)", quote_string(&format!("{address_name}:")));
         let (parameter, address) = match key {
             RoomKey::None => (String::new(), quote_string(address_name)),
             RoomKey::Untyped => ("key: _b.str | _b.int".to_owned(), keyed_address),

@@ -9,13 +9,15 @@ use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_replica::check_call;
 use curlew_script::{CallContext, Interpreter, TestBackend};
 use curlew_state::{BatchId, CallOrigin, DueTask, Overlay, State};
-use curlew_types::http::{AttemptOutcome, HttpResponse, InboundRequest};
+use curlew_types::http::{AttemptOutcome, HttpResponse, InboundRequest, count_header_bytes};
 use curlew_types::internal_calls::{
     BuiltRequest, CLAIM_ATTEMPTS_PROCEDURE, ClaimId, FINISH_ATTEMPT_PROCEDURE, FinishArguments,
     PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE, VERIFY_REQUEST_PROCEDURE, decode_result,
     encode_arguments,
 };
-use curlew_types::limits::{MAX_ATTEMPTS_PER_ADVANCE, MAX_REQUEST_BYTES, MAX_TOKEN_BYTES};
+use curlew_types::limits::{
+    MAX_ATTEMPTS_PER_ADVANCE, MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES, MAX_REQUEST_BYTES, MAX_TOKEN_BYTES,
+};
 use curlew_types::{
     Arguments, Auth, CallError, CallId, CallResult, CallbackKind, Dialect, Environment, ErrorOutcome,
     Manifest, Payload, Procedure, ProcedureKind, SystemCode, TaskId, inline,
@@ -44,7 +46,7 @@ enum Request {
     SetEnvironment { variables: Environment },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 struct InlineValue(#[serde(with = "inline")] Payload);
 
@@ -126,6 +128,8 @@ pub struct TestApplication<'a> {
     listeners: Vec<Listener>,
     join_count: usize,
     presence: TestPresence,
+    /// The open connections. Those with equal claims are interchangeable, and end together.
+    connections: Vec<(Claims, Identity)>,
     /// The attempts that stubs are answering, innermost last.
     claims: Vec<(TaskId, ClaimId)>,
     /// The events, task attempts and ended listeners of the request in progress.
@@ -158,6 +162,7 @@ impl<'a> TestApplication<'a> {
             listeners: Vec::new(),
             join_count: 0,
             presence: TestPresence::default(),
+            connections: Vec::new(),
             claims: Vec::new(),
             events: Vec::new(),
             ended_listeners: Vec::new(),
@@ -175,19 +180,21 @@ impl<'a> TestApplication<'a> {
     }
 
     /// Checks a token with `claims` as a gateway does after its signature, and then as a node does.
-    fn authenticate_caller(&self, claims: &Claims) -> Result<Arc<Auth>, CallError> {
-        let auth = Self::identify_caller(claims, self.time_ms)?;
-        self.overlay.check_revocation(&auth).map(|()| auth)
+    fn authenticate_caller(&self, claims: &Claims) -> Result<Identity, CallError> {
+        let identity = Self::identify_caller(claims, self.time_ms)?;
+        self.overlay.check_revocation(&identity.auth).map(|()| identity)
     }
 
-    fn identify_caller(claims: &Claims, time_ms: u64) -> Result<Arc<Auth>, CallError> {
-        let Some(InlineValue(claims)) = claims else { return Ok(Arc::new(Auth::ANONYMOUS)) };
+    fn identify_caller(claims: &Claims, time_ms: u64) -> Result<Identity, CallError> {
+        let Some(InlineValue(claims)) = claims else {
+            return Ok(Identity { auth: Arc::new(Auth::ANONYMOUS), expires_ms: None, key_fingerprint: None });
+        };
         let claims = claims.to_value().map_err(|_| create_invalid_token_error("its claims are not JSON"))?;
         // A token holds its claims in base64.
         if serde_json::Value::to_string(&claims).len() * 4 / 3 > MAX_TOKEN_BYTES {
             return Err(create_invalid_token_error(&format!("it is longer than {MAX_TOKEN_BYTES} bytes")));
         }
-        Ok(Identity::from_claims(&claims, time_ms)?.auth)
+        Identity::from_claims(&claims, time_ms)
     }
 
     fn call_procedure(
@@ -197,7 +204,7 @@ impl<'a> TestApplication<'a> {
         name: &str,
         payload: Payload,
     ) -> CallResult {
-        let auth = &self.authenticate_caller(claims)?;
+        let auth = &self.authenticate_caller(claims)?.auth;
         if payload.0.len() > MAX_REQUEST_BYTES {
             let message = format!("args has {} bytes, and the limit is {MAX_REQUEST_BYTES}", payload.0.len());
             return Err(CallError::system(SystemCode::RequestTooLarge, message));
@@ -246,12 +253,33 @@ impl<'a> TestApplication<'a> {
         Ok(Payload::from_value(&response).expect("a response is a value"))
     }
 
-    fn set_connection(&mut self, claims: &Claims, is_open: bool) -> CallResult {
-        let auth =
-            if is_open { self.authenticate_caller(claims)? } else { Self::identify_caller(claims, 0)? };
+    fn set_connection(&mut self, claims: Claims, is_open: bool) -> CallResult {
+        let auth = if is_open {
+            let identity = self.authenticate_caller(&claims)?;
+            let auth = Arc::clone(&identity.auth);
+            self.connections.push((claims, identity));
+            auth
+        } else if let Some(index) = self.connections.iter().position(|(other, _)| *other == claims) {
+            self.connections.swap_remove(index).1.auth
+        } else {
+            return Ok(Payload::NULL);
+        };
         let changes =
             self.presence.set_connection(self.overlay.base().catalog(), &auth, is_open, self.time_ms);
         changes.iter().try_fold(Payload::NULL, |_, change| self.commit_presence(change))
+    }
+
+    /// Closes each connection whose token is revoked, or expires by `end_ms`, at the time at which a gateway would.
+    fn close_refused_connections(&mut self, end_ms: u64) {
+        self.connections.retain(|(_, Identity { auth, expires_ms, .. })| {
+            let close_ms = match self.overlay.check_revocation(auth) {
+                Ok(()) => expires_ms.filter(|time_ms| *time_ms <= end_ms),
+                Err(_) => Some(self.time_ms),
+            };
+            let Some(close_ms) = close_ms else { return true };
+            self.presence.set_connection(self.overlay.base().catalog(), auth, false, close_ms);
+            false
+        });
     }
 
     /// Commits `change`, even if its callback fails.
@@ -290,6 +318,7 @@ impl<'a> TestApplication<'a> {
     /// Stores `outcome`. A retry or the handler then runs as a task does.
     fn finish_attempt(&mut self, outcome: AttemptOutcome) -> CallResult {
         let Some((action, claim)) = self.claims.pop() else { return Ok(Payload::NULL) };
+        let outcome = check_response_size(&outcome).err().unwrap_or(outcome);
         self.run_internal_call(
             &Auth::create_for_leader(),
             FINISH_ATTEMPT_PROCEDURE,
@@ -314,7 +343,7 @@ impl<'a> TestApplication<'a> {
     }
 
     fn check_listener(&mut self, Listener { claims, address, .. }: &Listener) -> Result<(), CallError> {
-        let (auth, version) = (&self.authenticate_caller(claims)?, self.overlay.base());
+        let (auth, version) = (&self.authenticate_caller(claims)?.auth, self.overlay.base());
         let (room, key) = version.catalog().parse_room_address(address)?;
         let _ = room.access.check(auth, address)?;
         let context = CallContext { auth, random_seed: self.random.random() };
@@ -344,9 +373,12 @@ impl<'a> TestApplication<'a> {
 
     /// Runs what is due by `end_ms`. It stops early at a failure, or with the result of [`Self::claim_attempt`].
     fn advance_time(&mut self, end_ms: u64, allow_failures: bool) -> Result<CallResult, String> {
+        // The tasks that were scheduled for a past time, and run first in the millisecond `listed_ms`.
+        let (mut listed_ms, mut postponed_tasks) = (None, Vec::new().into_iter());
         loop {
             self.check_deadline()?;
             let run_at_ms = self.overlay.get_next_task_time_ms().filter(|&time_ms| time_ms <= end_ms);
+            self.close_refused_connections(run_at_ms.unwrap_or(end_ms));
             if let Some((time_ms, change)) = self.presence.take_offline_change(run_at_ms.unwrap_or(end_ms)) {
                 self.advance_clock(time_ms);
                 match self.commit_presence(&change) {
@@ -359,7 +391,13 @@ impl<'a> TestApplication<'a> {
                 return Err(format!("one advanceTime may run at most {MAX_ATTEMPTS_PER_ADVANCE} tasks"));
             }
             self.advance_clock(run_at_ms);
-            let task = self.overlay.get_due_task(self.time_ms).expect("the earliest task is due");
+            if listed_ms.replace(run_at_ms) != Some(run_at_ms) {
+                postponed_tasks =
+                    self.overlay.list_postponed_tasks(run_at_ms, MAX_ATTEMPTS_PER_ADVANCE).into_iter();
+            }
+            let task = (postponed_tasks.find_map(|(position, _)| self.overlay.read_task_at(&position)))
+                .or_else(|| self.overlay.get_due_task(self.time_ms))
+                .expect("the earliest task is due");
             let mut transaction = self.overlay.begin_task(self.time_ms, &task);
             let result = self.interpreter.run_task(&mut transaction, &task, self.random.random());
             transaction.commit_task(result.clone());
@@ -416,6 +454,21 @@ impl<'a> TestApplication<'a> {
     }
 }
 
+/// Fails with the outcome that a node gives a response past its limits.
+fn check_response_size(outcome: &AttemptOutcome) -> Result<(), AttemptOutcome> {
+    let AttemptOutcome::Answered(response) = outcome else { return Ok(()) };
+    let parts = [
+        ("head", count_header_bytes(&response.headers), MAX_HTTP_HEAD_BYTES),
+        ("body", response.body.len(), MAX_HTTP_BODY_BYTES),
+    ];
+    parts.into_iter().find(|(_, size_bytes, max_bytes)| size_bytes > max_bytes).map_or(
+        Ok(()),
+        |(name, _, max_bytes)| {
+            Err(AttemptOutcome::Oversized(format!("the response's {name} is larger than {max_bytes} bytes")))
+        },
+    )
+}
+
 impl TestBackend for TestApplication<'_> {
     fn get_time_ms(&self) -> u64 {
         self.time_ms
@@ -435,7 +488,7 @@ impl TestBackend for TestApplication<'_> {
             Request::AdvanceTime { end_ms, allow_failures } => self.advance_time(end_ms, allow_failures)?,
             Request::FinishAttempt { outcome } => self.finish_attempt(outcome),
             Request::CallEndpoint { request } => self.call_endpoint(&request),
-            Request::SetConnection { claims, is_open } => self.set_connection(&claims, is_open),
+            Request::SetConnection { claims, is_open } => self.set_connection(claims, is_open),
             Request::SetEnvironment { variables } => {
                 self.environment.replace(Arc::new(variables));
                 Ok(Payload::NULL)

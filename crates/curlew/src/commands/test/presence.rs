@@ -39,7 +39,7 @@ impl TestPresence {
             });
             online.connection_count =
                 online.connection_count.saturating_add_signed(if is_open { 1 } else { -1 });
-            online.offline_ms = time_ms + presence.get_grace_ms();
+            online.offline_ms = online.offline_ms.max(time_ms + presence.get_grace_ms());
         }
         changes
     }
