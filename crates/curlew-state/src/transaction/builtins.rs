@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::tasks::{ScheduleOptions, record_task_write};
 use super::{Transaction, create_invalid_value_error};
+use crate::builtin_tables::BuiltinTable;
 use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::outcomes::get_last_call_number;
@@ -98,7 +99,11 @@ impl Transaction<'_> {
                 Ok(Payload::NULL)
             }
             CANCEL_TASK_PROCEDURE => {
-                let (key, _) = self.find_task(arguments)?;
+                let (key, task) = self.find_task(arguments)?;
+                if self.is_started_action(&key, &task) {
+                    let message = "the action has started, so its handler must run";
+                    return Err(CallError::system(SystemCode::FailedPrecondition, message));
+                }
                 record_task_write(self.source.get_overlay()?, key, None);
                 Ok(Payload::NULL)
             }
@@ -185,6 +190,24 @@ impl Transaction<'_> {
             }
         }
         Ok(TaskPage { tasks, next: None })
+    }
+
+    /// Returns whether `task` is an occurrence that has been claimed, and whose handler is still to run.
+    fn is_started_action(&self, key: &TaskKey, task: &Task) -> bool {
+        if let Recurrence::ClaimedAction(_) = task.recurrence {
+            return task.run_at_ms.is_some();
+        }
+        // During the first attempt at a task without a key, only its claim shows that it has started.
+        let claim = encode_value(&(task.handler, key));
+        let mut claims =
+            self.source.range(BuiltinTable::ActionClaims.get_tree(), KeyRange::ALL, Direction::Ascending);
+        while let Some((_, value)) = claims.get_entry().filter(|_| task.is_parked()) {
+            if *value == *claim {
+                return true;
+            }
+            claims.advance();
+        }
+        false
     }
 
     fn summarize_task(&self, key: &TaskKey, task: Task) -> Result<TaskSummary, CallError> {

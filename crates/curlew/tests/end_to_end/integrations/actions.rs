@@ -281,3 +281,19 @@ fn responses_stay_within_the_reserve_of_the_size_limit_and_requests_resume_with_
         }
     }
 }
+
+#[test]
+fn an_admin_cannot_cancel_a_started_action() {
+    let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
+    for (topic, options) in [("unkeyed", json!({})), ("keyed", json!({ "key": "k" }))] {
+        admin.call("schedule", create_arguments(&origin, topic, json!({ "options": options })));
+        for status in [503, 200] {
+            let request = origin.take_request();
+            let id = admin.call("$listTasks", json!({ "state": "pending" }))["tasks"][0]["id"].take();
+            let response = admin.send("$cancelTask", json!({ "id": id }));
+            assert_contains(&response.body["error"]["message"], "the action has started");
+            request.respond(status, "done");
+        }
+        assert_eq!(wait_for_notes(&admin, topic, 1)["status"], 200);
+    }
+}
