@@ -32,11 +32,18 @@ export class Chart {
 
   /** @param {string} title @param {(value: number) => string} formatValue @param {Series[]} series */
   constructor(title, formatValue, series) {
+    this.title = title;
     this.formatValue = formatValue;
     this.series = series;
     this.#canvas.ariaLabel = title;
     this.element = createPanel(title, this.#canvas, this.#legend);
     new ResizeObserver(() => this.#draw()).observe(this.#canvas);
+  }
+
+  /** Names in the heading the process whose figures it shows. @param {string} name */
+  showSource(name) {
+    const [heading, text] = [this.element.querySelector("h2"), `${this.title}, on ${name}`];
+    if (heading && heading.textContent !== text) heading.textContent = text;
   }
 
   /** @param {import("./metrics.js").Interval} interval */

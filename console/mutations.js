@@ -70,7 +70,9 @@ async function sendAttempt(call, isRetry) {
   const answer = await sendCall(call.name, call.argsText, call.key, isRetry);
   pendingAnswers.delete(call.key);
   // A refusal without `seq` describes this attempt alone, so it does not resolve an earlier one.
-  const isResolved = answer.seq !== undefined || (!isRetry && answer.error?.outcome !== "unknown");
+  // A browser can resend even the first attempt by itself, and these statuses need not be those of the earlier copy.
+  const mayHideCommit = isRetry || answer.status === null || answer.status === 401 || answer.status >= 429;
+  const isResolved = answer.seq !== undefined || (!mayHideCommit && answer.error?.outcome !== "unknown");
   if (isResolved) {
     removeUnresolvedCall(call);
     if (!call.isQuery || isRetry) lastResolved = { call, answer };
@@ -161,8 +163,12 @@ function createUnresolvedItem(call, fieldset) {
   const [badge, dismissButton] = [createBadge("unknown", "warning"), createButton("Dismiss", dismissCall)];
   const risk = `It may have committed${call.isQuery ? ", if a deploy made it a mutation" : ""}.`;
   if (!isOwnCall(call)) return createCallItem(call, badge, risk, dismissButton);
+  const obstacle = findRetryObstacle(call);
+  if (obstacle) return createCallItem(call, badge, `${risk} Check its effects: ${obstacle}.`, dismissButton);
   const error = attemptErrors.get(call.key);
-  const text = `${risk} Resending it cannot commit it twice.${error ? ` The last attempt: ${error}` : ""}`;
+  // The storage is per origin, so another member's console would send the call with a new key.
+  const advice = `Elsewhere, resend it only with your token and \`curlew call --idempotency-key ${call.key}\`.`;
+  const text = `${risk} Resending it here cannot commit it twice. ${advice}${error ? ` The last attempt: ${error}` : ""}`;
   const resendButton = createButton("Resend", () => runExclusively(fieldset, () => resendCall(call).answer));
   return createCallItem(call, badge, text, resendButton, dismissButton);
 }

@@ -200,6 +200,8 @@ export async function showOverview(view, signal) {
     const previous = scrapes.at(-1);
     scrapes = [...scrapes, scrape].slice(-WINDOW_SCRAPE_COUNT);
     for (const chart of charts) if (previous) chart.addPoint(new Interval(previous, scrape));
+    // The first chart is the whole cluster's.
+    for (const chart of charts.slice(1)) chart.showSource(status.name);
     tiles.replaceChildren(...createTiles(status, scrape));
     // A gateway without a ready node only remembers the members.
     const isCurrent = status.ready || status.role !== "gateway";

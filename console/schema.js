@@ -43,3 +43,9 @@ export function parseKeyField(type, text) {
     return text;
   }
 }
+
+/** @param {import("./api.js").Type} type @returns {boolean} */
+export function isString(type) {
+  if (typeof type === "string") return type === "string";
+  return "nullable" in type ? isString(type.nullable) : "default" in type && isString(type.default.type);
+}

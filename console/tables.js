@@ -17,7 +17,7 @@ import {
 } from "./dom.js";
 import { formatCount } from "./format.js";
 import { Pager } from "./pager.js";
-import { formatType, isNullable, parseKeyField } from "./schema.js";
+import { formatType, isNullable, isString, parseKeyField } from "./schema.js";
 
 const PAGE_ROW_COUNT = 50;
 const PRIMARY_KEY = "primary key";
@@ -44,9 +44,9 @@ function showTable(container, table, signal, reloadTables, onRedeclared) {
   const loadRows = () => {
     const isFilled = (/** @type {(typeof keyInputs)[number]} */ { input, nullBox }) =>
       input.value !== "" || nullBox.checked;
-    const filled = keyInputs.filter(isFilled);
-    const skipped = keyInputs.slice(0, filled.length).find((keyInput) => !isFilled(keyInput));
-    if (skipped) throw new Error(`fill in ${skipped.name} too: a key is matched from its first field`);
+    const filled = keyInputs.slice(0, keyInputs.map(isFilled).lastIndexOf(true) + 1);
+    // Before a filled input, an empty one of a string field is the empty string.
+    const skipped = filled.find((keyInput) => !isFilled(keyInput) && !isString(keyInput.type));
     const args = {
       table: table.name,
       index: findIndex()?.name ?? null,
@@ -57,6 +57,7 @@ function showTable(container, table, signal, reloadTables, onRedeclared) {
       limit: PAGE_ROW_COUNT,
     };
     return pager.showFirstPage(async (after) => {
+      if (skipped) throw new Error(`fill in ${skipped.name} too: a key is matched from its first field`);
       /** @type {Promise<{rows: Record<string, unknown>[], next: string | null}>} */
       const pendingPage = callBuiltin("$readRows", { ...args, after }, signal);
       // The description follows the page, so that it shows any deploy that changed the page's meaning.

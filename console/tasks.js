@@ -21,27 +21,38 @@ import { Pager } from "./pager.js";
 
 /**
  * @typedef {{id: string, fingerprint: string, name: string, args: unknown, runAtMs: number | null, attempt: number,
- *   everyMs: number | null, cron: string | null, timeZone: string | null, lastError: string | null}} Task
+ *   state: "pending" | "failed", everyMs: number | null, cron: string | null, timeZone: string | null, lastError: string | null}} Task
  */
 
 const PAGE_TASK_COUNT = 50;
 const ANY_NAME = "any task";
 const HEADINGS = ["ID", "Name", "Next attempt", "Attempt", "Recurs", "Arguments", "Last error", ""];
 
+/** @param {Task} task */
+function describeCancellation({ id, name, cron, everyMs }) {
+  const question = `Cancel the task ${name} (${id})?`;
+  if (id.startsWith("cron:")) return `${question} It does not run again until the next deploy.`;
+  return cron === null && everyMs === null
+    ? question
+    : `${question} That also cancels its later occurrences.`;
+}
+
 /** @param {Task} task @param {boolean} isPaused @param {(procedure: string, task: Task) => unknown} runTaskMutation */
 function createCells(task, isPaused, runTaskMutation) {
   const changeTask = (/** @type {string} */ procedure) => runTaskMutation(procedure, task);
   const actions = createElement("div", { className: "actions" });
-  if (task.runAtMs === null || task.attempt > 1)
+  // A pending task without a time is an action that is queued or in flight.
+  const isInProgress = task.state === "pending" && task.runAtMs === null;
+  if (task.state === "failed" || (task.attempt > 1 && !isInProgress))
     actions.append(createButton("Retry", () => changeTask("$retryTask")));
   actions.append(
-    createButton("Cancel", () => confirm(`Cancel the task ${task.id}?`) && changeTask("$cancelTask")),
+    createButton("Cancel", () => confirm(describeCancellation(task)) && changeTask("$cancelTask")),
   );
   const interval = task.everyMs === null ? "" : `every ${task.everyMs / 1000} s`;
   return [
     createValue(task.id),
     isPaused ? createElement("span", {}, `${task.name} `, createBadge("paused", "warning")) : task.name,
-    task.runAtMs === null ? "none" : formatTime(task.runAtMs),
+    task.runAtMs === null ? (isInProgress ? "in progress" : "none") : formatTime(task.runAtMs),
     String(task.attempt),
     task.cron === null ? interval : `${task.cron} ${task.timeZone}`,
     task.args === null ? "over 64 KiB, and not listed" : createValue(task.args),
@@ -86,8 +97,9 @@ export async function showTasks(view, signal) {
       } while (next !== null && tasks.length < PAGE_TASK_COUNT);
       const { paused } = await fetchDescription(signal);
       const rows = tasks.map((task) => createCells(task, paused.includes(task.name), runTaskMutation));
+      const filterText = name === null && keyPrefix === null ? "" : " match the filter";
       return {
-        content: createTable(HEADINGS, rows, `No ${args.state} tasks.`),
+        content: createTable(HEADINGS, rows, `No ${args.state} tasks${filterText}.`),
         isEmpty: rows.length === 0,
         next,
       };

@@ -78,7 +78,7 @@ export const bookRoom = mutation({
   access: STAFF,
   handler(ctx, args) {
     const { roomCode, title, startMs, endMs } = args;
-    if (title.trim() === "" || title.length > MAX_TITLE_LENGTH) {
+    if (title.trim() === "" || [...title].length > MAX_TITLE_LENGTH) {
       throw new AppError("invalid_title", `title must have 1 to ${MAX_TITLE_LENGTH} characters`);
     }
     if (endMs <= Math.max(startMs, ctx.now) || endMs - startMs > MAX_DURATION_MS || endMs > MAX_END_MS) {

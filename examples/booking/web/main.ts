@@ -44,6 +44,15 @@ async function waitForUrls(): Promise<string[]> {
   }
 }
 
+async function openStore(): Promise<ClientStore> {
+  try {
+    return await ClientStore.open(indexedDB, `booking:${subject}`);
+  } catch (error) {
+    stalenessMessage.textContent = `Not live: the browser's storage failed (${(error as Error).message}). Reload to retry.`;
+    throw error;
+  }
+}
+
 const client = new CurlewClient({
   urls: await waitForUrls(),
   subject,
@@ -52,7 +61,7 @@ const client = new CurlewClient({
   timeoutMs: Infinity,
   // After a reload, the next page sends the unconfirmed mutations, and each still commits only once.
   persistence: {
-    store: await ClientStore.open(indexedDB, `booking:${subject}`),
+    store: await openStore(),
     onRestoredMutation({ name, result, error }) {
       if (error) showFailure(error);
       else if (name === "bookRoom") showSuccess(describeBooking(result as BookingsRow));
@@ -73,8 +82,8 @@ const pendingIds = new Set<number>();
 const moveTimers = new Map<number, number>();
 
 /** Shows what happened without the user's action, until the user dismisses it. */
-function showWarning(text: string): void {
-  warningText.append(`${text} `);
+function showWarning(...parts: (string | HTMLElement)[]): void {
+  warningText.append(...parts, " ");
   warning.hidden = false;
 }
 
@@ -140,10 +149,15 @@ function createButton(id: number, label: string, mutate: () => Promise<unknown>)
   return button;
 }
 
+/** A direction override in a user's text ends with this element. */
+function isolateText(text: string): HTMLElement {
+  return Object.assign(document.createElement("bdi"), { textContent: text });
+}
+
 function renderBooking({ id, title, organizer, startMs, endMs, isCheckedIn }: BookingsRow): HTMLElement {
   const item = document.createElement("li");
   const interval = formatInterval(startMs, endMs);
-  item.append(`${interval}: ${title} (${organizer})`);
+  item.append(`${interval}: `, isolateText(title), " (", isolateText(organizer), ")");
   if (organizer !== subject) return item;
   // This button stays after the check-in, so that Cancel does not take its position.
   const checkInButton = createButton(id, isCheckedIn ? "Checked in" : "Check in", () =>
@@ -231,6 +245,7 @@ form.onsubmit = async (event) => {
 
 await client.join(inbox(subject), {
   onEvent(event) {
-    if (event.name === "released") showWarning(`"${event.data.title}" was released: nobody checked in.`);
+    if (event.name === "released")
+      showWarning('"', isolateText(event.data.title), '" was released: nobody checked in.');
   },
 });

@@ -16,8 +16,11 @@ export function setText(id: string, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
+/** The text has the date too, unless that is today. */
 export function formatTime(timeMs: number): string {
-  return new Date(timeMs).toLocaleTimeString([], { hourCycle: "h23" });
+  const time = new Date(timeMs);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return time[isToday ? "toLocaleTimeString" : "toLocaleString"]([], { hourCycle: "h23" });
 }
 
 /** Returns the page URL's parameter `name`, or `undefined` if it is not an integer. */

@@ -75,7 +75,9 @@ function renderTodo({ id, title, author, done }: TodosRow): HTMLElement {
   const progress = document.createElement("span");
   progress.className = isPending ? "pending" : "pending done";
   progress.textContent = " Saving, not confirmed yet…";
-  item.append(checkbox, ` ${title} (${author})`, progress);
+  // A direction override in the title ends with this element.
+  const text = Object.assign(document.createElement("bdi"), { textContent: title });
+  item.append(checkbox, " ", text, ` (${author})`, progress);
   return item;
 }
 

@@ -5,8 +5,16 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { expectKnownIssue } from "../known-issue.ts";
 import { dropNextResponse, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
-import { createRange, runCurlew, startDevCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
+import {
+  createRange,
+  LocalCluster,
+  runCurlew,
+  startDevCluster,
+  TEST_TIMEOUT_MS,
+  WAIT_OPTIONS,
+} from "./local-cluster.ts";
 
 vi.setConfig({ testTimeout: TEST_TIMEOUT_MS });
 
@@ -54,18 +62,23 @@ function createSource(version: 1 | 2): string {
     export const scheduleFailure = mutation({
       handler: (ctx) => ctx.tasks.schedule(fail, { text: "a long message ".repeat(20) + "x".repeat(200) }, { key: "failure" }),
     });
+    export const scheduleRecurringFailure = mutation({
+      handler: (ctx) => ctx.tasks.schedule(fail, { text: "" }, { key: "hourly", delayMs: 0, everyMs: 3_600_000 }),
+    });
     export const getReminder = query({ handler: (ctx) => ctx.tasks.get("reminder") !== null });`;
 }
 
-async function writeApplication(version: 1 | 2): Promise<string> {
+const SECRET = "0123456789abcdef".repeat(4);
+
+async function writeApplication(version: 1 | 2, extraSource = ""): Promise<string> {
   const directory = await mkdtemp(join(tmpdir(), "curlew-console-app-"));
   onTestFinished(() => rm(directory, { recursive: true }));
-  await writeFile(join(directory, "app.ts"), createSource(version));
+  await writeFile(join(directory, "app.ts"), createSource(version) + extraSource);
   return directory;
 }
 
-async function openView(name: string, nodeCount = 1) {
-  const dev = await startDevCluster(await writeApplication(1), nodeCount);
+async function openView(name: string, nodeCount = 1, extraSource = "") {
+  const dev = await startDevCluster(await writeApplication(1, extraSource), nodeCount, SECRET);
   onTestFinished(() => dev.stop());
   const token = await dev.mintToken("1h", "admin");
   const context = await (await launchBrowser()).newContext();
@@ -78,6 +91,7 @@ async function openView(name: string, nodeCount = 1) {
   };
   return {
     ...dev,
+    token,
     page: await openTab(),
     openTab,
     deploySecondVersion: async () => dev.deployApp(await writeApplication(2)),
@@ -408,4 +422,118 @@ test("the previous page replaces a last page that has become empty", async () =>
     await pollTexts(page, ".pager span").toEqual([expect.stringMatching(/^Page 1,/)]);
     expect(await page.getByRole("button", { name: "Next" }).isDisabled()).toBe(true);
   }
+});
+
+test("an unknown call shows the key that settles it elsewhere, and has no Resend once that has expired", async () => {
+  const { page, urls, token, callProcedure } = await openView("Procedures");
+  await dropNextResponse(page, "addNote");
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#calls .badge").toEqual(["unknown"]);
+  const [flag = ""] = /--idempotency-key [\d-]+/.exec(await page.locator("#calls").innerText()) ?? [];
+  await runCurlew("call", "addNote", "{}", `--url=${urls[0]}`, `--token=${token}`, flag.replace(" ", "="));
+  expect(await callProcedure("countNotes")).toBe("1");
+  await page.clock.setFixedTime(Date.now() + 600_000);
+  await page.reload();
+  await pollTexts(page, "#calls button").toEqual(["Dismiss"]);
+});
+
+test("a chart of one node's figures names that node", async () => {
+  const { page } = await openView("Overview");
+  await pollTexts(page, "h2").toContain("Calls per second, on n1");
+});
+
+test("the task list names what Cancel ends, and says when a filter matches nothing", async () => {
+  const source = `export const sweep = task({ cron: "0 3 1 1 *", timeZone: "UTC", handler() {} });`;
+  const { page } = await openView("Tasks", 1, source);
+  const questions: string[] = [];
+  page.on("dialog", (dialog) => dialog.dismiss().then(() => questions.push(dialog.message())));
+  await page.getByRole("button", { name: "Cancel" }).click();
+  await expect.poll(() => questions, WAIT_OPTIONS).toEqual([expect.stringMatching(/sweep.*next deploy/)]);
+  await page.getByLabel("Key prefix").fill("absent");
+  await page.getByRole("button", { name: "Load" }).click();
+  await page.getByText("No pending tasks match the filter.").waitFor();
+});
+
+test("a key lookup takes an empty string before a filled field, and a refused one shows no rows", async () => {
+  const source = `
+    export const pairs = table({ name: t.string(), rank: t.int(), tag: t.string() }, { primaryKey: ["name", "rank", "tag"] });
+    export const addPairs = mutation({
+      handler(ctx) { for (const rank of [1, 2]) ctx.db.insert(pairs, { name: "", rank, tag: "a" }); },
+    });`;
+  const { page, callProcedure } = await openView("Tables", 1, source);
+  await callProcedure("addPairs");
+  await page.getByRole("button", { name: /^pairs/ }).click();
+  await page.getByLabel("rank =").fill("2");
+  await page.getByRole("button", { name: "Load" }).click();
+  await pollTexts(page, "tbody td:nth-child(2)").toEqual(["2"]);
+  await page.getByLabel("rank =").fill("");
+  await page.getByLabel("tag =").fill("a");
+  await page.getByLabel("Order").selectOption("descending");
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("fill in rank")]);
+  expect(await page.locator("tbody tr").count()).toBe(0);
+});
+
+test("known issue: a standalone gateway's overview does not claim that it answered no call", async () => {
+  const { page, urls, token } = await openView("Overview");
+  const headers = { authorization: `Bearer ${token}` };
+  const { members } = await (await fetch(`${urls[0]}/v1/status`, { headers })).json();
+  const secretFile = join(await writeApplication(1), "secret");
+  await writeFile(secretFile, SECRET, { mode: 0o600 });
+  const flags = [`--nodes=${members[0].peerAddress}`, "--listen=127.0.0.1:0", `--secret-file=${secretFile}`];
+  const gateway = new LocalCluster(["gateway", ...flags], { env: { NO_COLOR: "1" } });
+  gateway.firstLine.catch(() => {});
+  onTestFinished(() => gateway.stop());
+  const url = `http://${await gateway.waitForNotice(/listening for clients address=(\S+)/)}`;
+  await page.goto(`${url}/console/#token=${token}`);
+  await pollTexts(page, "#members .badge").toEqual(["ready"]);
+  // A scrape is requested a second after the one before it, and its figures cover the call.
+  await runCurlew("call", "countNotes", `--url=${url}`, `--token=${token}`);
+  for (let index = 0; index < 3; index++) await page.waitForResponse("**/metrics");
+  const text = await page.locator("#procedure-rates").innerText();
+  expectKnownIssue(() => expect(text).not.toBe("No call was answered here."));
+});
+
+test("known issue: a query without a majority is not listed as a possible commit", async () => {
+  const { page, cluster, urls } = await openView("Procedures", 3);
+  await page.getByLabel("Procedure").waitFor();
+  await cluster.runWithFrozenNodes(["n2", "n3"], async () => {
+    await expect.poll(async () => (await fetch(`${urls[0]}/readyz`)).ok, WAIT_OPTIONS).toBe(false);
+    await runProcedure(page, "countNotes", "{}");
+    await page.locator("#result .badge").waitFor();
+  });
+  const texts = await page.locator("#calls li").allInnerTexts();
+  expectKnownIssue(() => expect(texts.join()).not.toContain("may have committed"));
+});
+
+test("known issue: Retry says that it only scheduled an attempt", async () => {
+  const { page, firstError, waitForNewError } = await openFailedTask();
+  await page.getByRole("button", { name: "Retry" }).click();
+  await waitForNewError(firstError);
+  await pollTexts(page, "#calls .badge").toEqual(["ok"]);
+  const text = await page.locator("#calls li").innerText();
+  expectKnownIssue(() => expect(text).toContain("scheduled"));
+});
+
+test("known issue: a recurring task that has used all its attempts is listed as failed", async () => {
+  const { page, callProcedure } = await openView("Tasks");
+  await callProcedure("scheduleRecurringFailure");
+  await expect
+    .poll(() => callProcedure("$listTasks", { state: "pending" }), WAIT_OPTIONS)
+    .toContain("failed at");
+  await page.getByLabel("State").selectOption("failed");
+  await pollTexts(page, ".pager span").toEqual([expect.stringMatching(/^Page 1,/)]);
+  const rowCount = await page.locator("tbody tr").count();
+  expectKnownIssue(() => expect(rowCount).toBe(1));
+});
+
+test("known issue: a refused address leaves the running tail and its events", async () => {
+  const { page, callProcedure } = await openView("Rooms");
+  await tailRooms(page, ["chat:a"]);
+  await callProcedure("say", { key: "a", value: 1 });
+  await pollTexts(page, "#events tr").toHaveLength(1);
+  await page.getByLabel("Rooms").fill("chat:a\nlobbby");
+  await page.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("lobbby")]);
+  const rowCount = await page.locator("#events tr").count();
+  expectKnownIssue(() => expect(rowCount).toBe(1));
 });

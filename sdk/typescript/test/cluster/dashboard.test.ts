@@ -6,6 +6,7 @@ import { expect, onTestFinished, test, vi } from "vitest";
 import { jsonCodec } from "../../src/codec.ts";
 import { FrameAssembler } from "../../src/frame-assembler.ts";
 import type { ServerFrame } from "../../src/protocol.ts";
+import { expectKnownIssue } from "../known-issue.ts";
 import { launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { LocalCluster, runCurlew, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
@@ -429,4 +430,60 @@ test("a customer tracks one job to its end, and stored markup is shown as text",
   await pollTexts(customerPage, "#headline").toEqual(["Invalid link"]);
   expect((await fetch(`${url}config.json?job=first`)).status).toBe(400);
   expect(pageErrors).toEqual([]);
+});
+
+/** Shows a city without simulated couriers. `seedJob` stores a job of its one courier, with the newest change. */
+async function openEmptyCity() {
+  const { page, url, callProcedure } = await openDashboard();
+  const [driver] = await callProcedure("exportDrivers", { fromId: "", toId: "~" });
+  await callProcedure("seedZones", { rows: [EMPTY_ZONE] });
+  await callProcedure("seedDrivers", { rows: [{ ...driver, id: "ann", zone: JOB.zone, expiredCount: 0 }] });
+  await page.getByLabel("City").selectOption({ label: EMPTY_ZONE.name });
+  await pollTexts(page, "#courier-count").toEqual(["1"]);
+  const seedJob = (idOffset: number, state: string) => {
+    const [id, nowMs] = [JOB.id + idOffset, Date.now()];
+    const times = { createdAtMs: nowMs, updatedAtMs: nowMs, deadlineMs: nowMs + 86_400_000 + 3_600_000 };
+    return callProcedure("seedJobs", {
+      rows: [{ ...JOB, ...times, id, state, driverId: "ann", revision: 1, note: "" }],
+    });
+  };
+  return { page, url, callProcedure, seedJob };
+}
+
+test("the tracking page gives the date of a deadline on another day", async () => {
+  const { page, url, seedJob } = await openEmptyCity();
+  await seedJob(0, "assigned");
+  await page.goto(`${url}track?job=${JOB.id}`);
+  await pollTexts(page, "#detail").toEqual([expect.stringMatching(/^Due by .*\d{4}/)]);
+});
+
+test("known issue: a job that expired without a courier counts as missed", async () => {
+  const { page, callProcedure, seedJob } = await openEmptyCity();
+  await callProcedure("createJob", { ...JOB, timeoutMs: 1 });
+  await expect
+    .poll(() => callProcedure("getJob", { jobId: JOB.id }), WAIT_OPTIONS)
+    .toMatchObject({ state: "expired" });
+  await seedJob(1, "assigned");
+  await pollTexts(page, "#assigned-count").toEqual(["1"]);
+  const text = await page.locator("#expired-count").innerText();
+  expectKnownIssue(() => expect(text).toBe("1"));
+});
+
+test("known issue: the assignment under the pointer stays there", async () => {
+  const { page, seedJob } = await openEmptyCity();
+  await seedJob(0, "assigned");
+  await page.locator("#feed li").hover();
+  await seedJob(1, "assigned");
+  await pollTexts(page, "#assigned-count").toEqual(["2"]);
+  const jobId = await page.locator("#feed li").first().getAttribute("data-job-id");
+  expectKnownIssue(() => expect(jobId).toBe(String(JOB.id)));
+});
+
+test("known issue: the job that was completed last is listed, whatever its id", async () => {
+  const { page, seedJob } = await openEmptyCity();
+  for (const idOffset of [1, 2, 3, 0]) await seedJob(idOffset, "completed");
+  await seedJob(4, "assigned");
+  await pollTexts(page, "#assigned-count").toEqual(["1"]);
+  const jobId = await page.locator("#feed .completed").first().getAttribute("data-job-id");
+  expectKnownIssue(() => expect(jobId).toBe(String(JOB.id)));
 });

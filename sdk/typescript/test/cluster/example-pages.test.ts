@@ -2,6 +2,7 @@
 
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
+import { expectKnownIssue } from "../known-issue.ts";
 import { doubleClick, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 import { Shell } from "./shell.ts";
@@ -265,4 +266,48 @@ test("a time that no date holds is refused, and a stored one leaves the schedule
   await pollTexts(page, "li").toEqual(["An invalid time: Far (bob)"]);
   await page.getByLabel("Start").fill("12099-01-01T09:00");
   expect(await page.locator("[name=start]:invalid").count()).toBe(1);
+});
+
+test("a title is limited in characters, and its direction override ends with it", async () => {
+  const page = await (await startBookingExample()).openPage("ann");
+  await waitUntilLive(page);
+  const title = `\u202e${"🚲".repeat(150)}`;
+  await submitBooking(page, title, "2099-01-01T09:00");
+  await pollTexts(page, "li bdi").toEqual([title, "ann"]);
+});
+
+test("the booking page names a failure of the browser's storage", async () => {
+  const page = await (await startBookingExample()).openPage("ann");
+  await page.addInitScript("indexedDB.open = () => { throw new Error('the profile is damaged'); }");
+  await page.reload();
+  await pollTexts(page, "#staleness").toEqual([expect.stringContaining("the profile is damaged")]);
+});
+
+test("known issue: a reload shows the meeting room of an unconfirmed booking", async () => {
+  const page = await (await startBookingExample()).openPage("ann");
+  let droppedCount = 0;
+  await page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => (message.includes("bookRoom") ? droppedCount++ : server.send(message)));
+  });
+  await page.reload();
+  await page.getByLabel("Meeting room").selectOption("B1");
+  await submitBooking(page, "Planning", "2099-01-01T09:00");
+  await expect.poll(() => droppedCount, WAIT_OPTIONS).toBeGreaterThan(0);
+  await page.reload();
+  await expect.poll(() => page.locator("option").count(), WAIT_OPTIONS).toBe(4);
+  const roomCode = await page.getByLabel("Meeting room").inputValue();
+  expectKnownIssue(() => expect(roomCode).toBe("B1"));
+});
+
+test("known issue: a row's control keeps the focus while another user adds a row", async () => {
+  const { openPage } = await startBookingExample();
+  const [annPage, bobPage] = [await openPage("ann"), await openPage("bob")];
+  for (const page of [annPage, bobPage]) await page.getByLabel("Meeting room").selectOption("B1");
+  await submitBooking(annPage, "Planning", "2099-01-01T09:00");
+  await annPage.getByRole("button", { name: "Cancel" }).focus();
+  await submitBooking(bobPage, "Review", "2099-01-02T09:00");
+  await pollTexts(annPage, "li").toHaveLength(2);
+  const tagName = await annPage.evaluate(() => document.activeElement?.tagName);
+  expectKnownIssue(() => expect(tagName).toBe("BUTTON"));
 });

@@ -1,0 +1,17 @@
+# Faults of the console and the example pages
+
+**Found by** an independent model tester who used them in Chromium, except for the last row.
+
+| It showed as | Cause and fix |
+|---|---|
+| A call with an unknown outcome could not be settled from another member's console. | The tab's storage is per origin, and the key was hidden. The list shows the key, with the command that resends it. Running the call anew in another console still commits it again. |
+| An expired call offered Resend. | Only the click checked the expiry. The list does too. |
+| "Calls per second" fell to 0 after a failover. | It is one process's figure. Each such chart names its process. |
+| "Cancel the task cron:21?", and "No failed tasks." under a filter | The question names the task and the consequence, and the text names the filter. |
+| A key that starts with `""` could not be looked up, and old rows stayed under a new order. | An empty input meant "not given". Before a filled one it is now `""`, and a refused filter clears the rows. |
+| A deadline tomorrow read as past. | The time has its date unless that is today. |
+| A title with U+202E reversed its row, and 101 emoji were "over 200 characters". | Users' text is in `bdi`, and the limit counts code points. |
+| "Not live: connecting" for good when IndexedDB failed | The top-level `await` threw. The page names the error. |
+| A committed call was shown as `not_executed`, in the existing test of a browser's own resend. | The console had begun to trust `Curlew-Only-Attempt`, but a browser may resend a request by itself. A temporary refusal, or one of the token, leaves the call unknown again. Doing that for every refusal was tried, and kept a task list from reloading after `failed_precondition`. |
+
+**Tests.** `console-answers.test.ts`, `example-pages.test.ts` and `dashboard.test.ts` end with a test for each, and with one named "known issue" for each fault that is still open.
