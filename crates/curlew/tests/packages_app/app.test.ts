@@ -1,5 +1,13 @@
 import { expect, test } from "@curlew/server/testing";
-import { addJob, computeTotals, createIds, findCells, formatTimes, validateOrder } from "./app";
+import {
+  addJob,
+  computeTotals,
+  createIds,
+  findCells,
+  formatDuration,
+  formatTimes,
+  validateOrder,
+} from "./app";
 
 test("zod validates a URL", (app) => {
   expect(app.query(validateOrder, { callback: "https://example.com/hook?id=1" })).toBe(true);
@@ -34,4 +42,10 @@ test("h3-js finds cells", (app) => {
 
 test("decimal.js and lodash-es compute", (app) => {
   expect(app.query(computeTotals)).toEqual(["0.3", { 0: [2], 1: [1, 3] }]);
+});
+
+test("known issue: luxon formats a duration", (app) => {
+  const text = app.query(formatDuration);
+  // The fix of the bug removes the outer `expect`.
+  expect(() => expect(text).toBe("1:30")).toThrow();
 });

@@ -5,7 +5,7 @@ import { addBusinessDays, format } from "date-fns";
 import Decimal from "decimal.js";
 import { cellToParent, gridDisk, latLngToCell } from "h3-js";
 import { cloneDeep, groupBy, sortBy } from "lodash-es";
-import { DateTime } from "luxon";
+import { DateTime, Duration } from "luxon";
 import { nanoid } from "nanoid";
 import { v4, v5, v7 } from "uuid";
 import { z } from "zod";
@@ -64,4 +64,14 @@ export const computeTotals = query({
     new Decimal("0.1").plus("0.2").toString(),
     cloneDeep(groupBy(sortBy([3, 1, 2]), (number) => number % 2)),
   ],
+});
+
+export const formatDuration = query({
+  handler() {
+    try {
+      return Duration.fromMillis(5_400_000).toFormat("h:mm");
+    } catch (error) {
+      return String(error);
+    }
+  },
 });

@@ -1,0 +1,62 @@
+//! Open bugs that refuse a valid time, a stored application or a cursor. Each test asserts the right behaviour.
+
+use std::io::{BufRead, BufReader};
+use std::process::Command;
+
+use serde_json::json;
+
+use crate::stored_formats::prepare_node;
+use crate::support::*;
+
+#[test]
+#[should_panic(expected = "known issue: toLocalTime")]
+fn the_last_day_of_year_9999_has_a_local_time() {
+    const DAY_MS: i64 = 86_400_000;
+    const LAST_DAY_MS: i64 = 253_402_214_400_000;
+    let cluster = start_empty_cluster(1);
+    let source = "export const getDay = query({
+        args: { timeMs: t.int() }, handler: (ctx, { timeMs }) => ctx.toLocalTime(timeMs, 'UTC').day });";
+    cluster.deploy(create_application(source).path()).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    assert_eq!(admin.call("getDay", json!({ "timeMs": LAST_DAY_MS - DAY_MS })), 30);
+    let body = admin.send("getDay", json!({ "timeMs": LAST_DAY_MS })).body;
+    assert_eq!(body["result"], 31, "known issue: toLocalTime refuses 9999-12-31: {body}");
+}
+
+/// The fixture is a backup that release 0.3.0 took of `own_env_app/app.ts`.
+#[test]
+#[should_panic(expected = "known issue: ctx.env")]
+fn a_stored_application_gets_no_context_member_of_a_later_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/own_env_app/backup-0.3.0.tar.gz");
+    run_successful(Command::new("tar").args(["-xzf", archive, "-C"]).arg(directory.path()));
+    let mut cluster = prepare_node();
+    cluster.nodes_mut()[0].start().unwrap();
+    cluster.run_admin_command(["restore".into(), directory.path().join("backup")]).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    assert_eq!(admin.call("getCurrency", json!({ "member": "config" })), "EUR");
+    let body = admin.send("getCurrency", json!({ "member": "env" })).body;
+    assert_eq!(body["result"], "EUR", "known issue: ctx.env replaces the application's own: {body}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no gap notice")]
+fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
+    let (mut cluster, admin) = start_cluster(2);
+    cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
+    // Each node recovers alone, and the second never hears of the first's epoch.
+    let [cursor, _] = [(0, "--lost=n2"), (1, "--lost=n1")].map(|(index, flag)| {
+        cluster.nodes_mut()[1 - index].kill().unwrap();
+        cluster.nodes_mut()[index].start().unwrap();
+        cluster.wait_for_statuses("the node to answer", |statuses| statuses[index].clone()).unwrap();
+        cluster.run_admin_command(["recover", "--accept-data-loss", flag]).unwrap();
+        cluster.wait_for_leader().unwrap();
+        let response = admin.with_url(&cluster.urls()[index]).send("increment", "{}");
+        response.body["cursor"].as_str().unwrap().to_owned()
+    });
+    let request = create_http_client().get(format!("{}/v1/events?room=zone:1", cluster.urls()[1]));
+    let request = request.bearer_auth(cluster.mint_admin_token().unwrap()).header("Last-Event-ID", cursor);
+    let mut lines = BufReader::new(request.send().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line == "event: gap" || line.contains("unknown_epoch")).unwrap();
+    assert_eq!(line, "event: gap", "known issue: no gap notice follows a cursor of an abandoned epoch");
+}
