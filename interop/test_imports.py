@@ -106,6 +106,7 @@ def test_a_file_without_a_null_is_refused_only_if_it_has_two_readings(cluster: C
     # Each file with its note as a text export, and as CSV.
     for text, escapes, export_note, csv_note in [
         ("id\tnote\n1\t\n", "backslashes", "", None),
+        ("id,note\n1,\n", "backslashes", "", None),
         ('id\tnote\n1\t"b, c"\n', "backslashes", '"b, c"', "b, c"),
         ("id,note\n1,b\\nc\n", "backslashes", "b\nc", "b\\nc"),
         ('id,note\n1,"C:\\\\b"\n', "both", "C:\\b", "C:\\\\b"),
@@ -118,7 +119,6 @@ def test_a_file_without_a_null_is_refused_only_if_it_has_two_readings(cluster: C
         assert (import_note("--escapes", escapes), import_note("--escapes", "quotes")) == (export_note, csv_note)
 
     for text, expected_note in [
-        ("id,note\n1,\n", None),
         ("id,note\n1,C:\\new\\Users\n", "C:\\new\\Users"),
         ("id\tnote\tamount\n1\t\t5\n2\tc\t\n", None),
         ('id,note\n1,C:\\new\n2,"a ""c"""\n', "C:\\new"),

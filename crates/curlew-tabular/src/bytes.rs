@@ -20,6 +20,10 @@ pub fn convert_to_base64(cell: &[u8], options: &ReadOptions) -> anyhow::Result<S
         Some(BytesEncoding::Hex) => [&b"\\x"[..], b"0x", b""].into_iter().find_map(decode_hex),
         Some(BytesEncoding::Base64) => decode_base64(),
         None => match (decode_base64(), decode_hex(b"0x")) {
+            // SQL's `hex()` writes no prefix, and its text for any even number of bytes is base64 too.
+            _ if !text.is_empty() && decode_hex(b"").is_some() => {
+                bail!("{} may be hexadecimal or another encoding; {ADVICE}", quoted())
+            }
             // MySQL writes the bytes themselves, and they may look like base64.
             (Some(_), hex) if hex.is_some() || (options.has_backslash_escapes() && !cell.is_empty()) => {
                 bail!("{} may be base64 or another encoding; {ADVICE}", quoted())

@@ -54,16 +54,18 @@ pub struct Header {
 }
 
 /// Returns the delimiters to try. The first one applies to a file with one column.
-fn list_delimiters(options: &ReadOptions) -> [u8; 4] {
-    if options.has_backslash_escapes() { *b"\t,;|" } else { *b",;\t|" }
+fn list_delimiters(options: &ReadOptions) -> impl Iterator<Item = u8> {
+    let delimiters = if options.has_backslash_escapes() { *b"\t,;|" } else { *b",;\t|" };
+    delimiters.into_iter().filter(|delimiter| options.delimiter.is_none_or(|given| given == *delimiter))
 }
 
 /// Makes `Driver ID`, `driver_id` and `driverId` equal.
 fn normalize_name(name: &str) -> String {
-    name.chars()
-        .filter(|character| !character.is_whitespace() && !"_-\"".contains(*character))
-        .collect::<String>()
-        .to_lowercase()
+    iter_significant_characters(name).collect::<String>().to_lowercase()
+}
+
+fn iter_significant_characters(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|character| !character.is_whitespace() && !"_-\"\u{feff}".contains(*character))
 }
 
 /// Returns the field with exactly the name `heading`, or else those that equal it after normalizing.
@@ -115,15 +117,19 @@ impl Header {
         let count_matching_rows = |delimiter| {
             let mut reader = CsvReader::new(start, delimiter, false, options.escapes);
             let records = std::iter::from_fn(|| reader.read_filled_record().ok()?).take(MAX_TITLE_ROW_COUNT);
-            records.take_while(|(_, record)| record.iter_cells().len() == names.len()).count()
+            records
+                .take_while(|(_, record)| {
+                    record.iter_cells().len() == names.len() + usize::from(options.trailing_delimiter)
+                })
+                .count()
         };
-        let mut candidates =
-            list_delimiters(options).map(|delimiter| (delimiter, count_matching_rows(delimiter)));
-        if names.len() > 1 && !start.is_empty() {
+        let mut candidates: Vec<_> =
+            list_delimiters(options).map(|delimiter| (delimiter, count_matching_rows(delimiter))).collect();
+        if names.len() > 1 && candidates.len() > 1 && !start.is_empty() {
             candidates.sort_by_key(|&(_, row_count)| Reverse(row_count));
             ensure!(
                 candidates[0].1 > candidates[1].1,
-                "line 1: expected exactly one delimiter that gives the {} cells of --columns; check --columns and --escapes",
+                "line 1: expected exactly one delimiter that gives the {} cells of --columns; check --columns and --escapes, or pass --delimiter",
                 names.len()
             );
         }
@@ -206,6 +212,26 @@ impl Header {
         Ok(())
     }
 
+    /// Returns whether each field's cell in `record` names another one of the file's fields, in any order.
+    pub fn is_repeated_by(&self, record: &Record) -> bool {
+        let normalize = |text| iter_significant_characters(text).flat_map(char::to_lowercase);
+        let columns = self.headings.iter().filter_map(Heading::get_column);
+        let mut names = BTreeSet::new();
+        let cells =
+            record.iter_cells().zip(&self.headings).filter(|(_, heading)| heading.get_column().is_some());
+        for (cell, _) in cells {
+            let text = str::from_utf8(cell.bytes).unwrap_or_default();
+            let Some(column) = columns.clone().find(|column| normalize(&column.name).eq(normalize(text)))
+            else {
+                return false;
+            };
+            names.insert(&column.name);
+        }
+        // One cell is little evidence, so quotes make it a value.
+        names.len() == columns.count()
+            && (names.len() > 1 || (names.len() == 1 && !record.iter_cells().any(|cell| cell.is_literal)))
+    }
+
     /// A row may omit the cells under the empty headings at the header's end.
     pub fn count_required_cells(&self) -> usize {
         self.headings
@@ -240,9 +266,9 @@ impl Header {
         UNQUOTED_FILE_DELIMITERS.contains(&self.delimiter) && !self.is_quoted
     }
 
-    /// Returns whether an empty cell may be a text export's empty string. With commas and a header it is a missing value.
+    /// Returns whether an empty cell may be a text export's empty string.
     pub fn has_ambiguous_empty_cells(&self, options: &ReadOptions) -> bool {
-        self.may_be_text_export && options.null.is_empty() && (self.may_lack_quoting() || self.line == 0)
+        self.may_be_text_export && options.null.is_empty()
     }
 
     /// Returns whether `record` may be a spreadsheet's spacing, or a text export's row of empty strings.

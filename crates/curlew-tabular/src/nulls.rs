@@ -57,7 +57,7 @@ impl NullRules<'_> {
                 _ => false,
             };
         if !is_null {
-            if *base_type == Type::String {
+            if matches!(base_type, Type::String | Type::Enum(_)) {
                 observations.unquoted_string.get_or_insert(self.line);
             }
             return Ok(Meaning::Value);
@@ -110,12 +110,17 @@ impl NullRules<'_> {
     ) -> anyhow::Result<Meaning> {
         let ((base_type, is_nullable), options) = (value_type.strip_modifiers(), self.options);
         let (can_be_empty, missing_value) = (is_textual(base_type), value_type.get_missing_value());
+        let (is_null, is_default) =
+            (options.null.iter().any(String::is_empty), options.default.as_deref() == Some(""));
         Ok(match () {
-            () if can_be_empty && (cell.is_literal || missing_value.is_none()) => Meaning::Value,
-            () if options.default.as_deref() == Some("") => Meaning::Missing,
-            () if (is_nullable || *base_type == Type::Json) && options.null.iter().any(String::is_empty) => {
-                Meaning::Null
-            }
+            () if can_be_empty && cell.is_literal => Meaning::Value,
+            () if is_null && (is_nullable || *base_type == Type::Json) => Meaning::Null,
+            () if is_null && !is_default && (can_be_empty || missing_value.is_some()) => bail!(
+                "an empty cell stands for null, but the field is not nullable; also pass --default '' to read it as {}",
+                if missing_value.is_some() { "the field's default" } else { "the empty value" }
+            ),
+            () if can_be_empty && missing_value.is_none() => Meaning::Value,
+            () if is_default => Meaning::Missing,
             () if !options.null.is_empty() || options.has_backslash_escapes() => {
                 if can_be_empty {
                     Meaning::Value
@@ -138,5 +143,8 @@ impl NullRules<'_> {
 
 /// Returns whether an empty cell and spaces are values of `base_type`.
 pub fn is_textual(base_type: &Type) -> bool {
-    matches!(base_type, Type::String | Type::Bytes)
+    match base_type {
+        Type::Enum(values) => values.iter().any(|value| value.trim().is_empty()),
+        _ => matches!(base_type, Type::String | Type::Bytes),
+    }
 }

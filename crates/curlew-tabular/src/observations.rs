@@ -1,6 +1,6 @@
 //! What the cells of a file show about its writer. One cell can make the reading of another ambiguous.
 
-use anyhow::bail;
+use anyhow::{Context, bail, ensure};
 
 use crate::nulls::{MARKERS, describe_ambiguous_marker};
 use crate::text_export::{EXPORT_MARKERS, ExportEvidence};
@@ -22,15 +22,33 @@ pub struct Observations {
     pub(crate) backslash_null: Option<u64>,
     /// A cell that `--escapes`, which is not given, could change.
     pub(crate) possible_escape: Option<u64>,
+    /// The first row, and its number of cells.
+    first_row: Option<(u64, usize)>,
     pub(crate) export_evidence: ExportEvidence,
     pub(crate) rounded_time: Option<u64>,
     pub(crate) skipped_row_number: Option<u64>,
 }
 
 impl Observations {
+    /// Fails unless the row at `line` has as many cells as the first. A delimiter in a cell moves the later cells, and
+    /// an empty heading at the header's end would hide that.
+    pub(crate) fn check_cell_count(&mut self, line: u64, cell_count: usize) -> anyhow::Result<()> {
+        let (first_line, first_count) = *self.first_row.get_or_insert((line, cell_count));
+        ensure!(
+            cell_count == first_count,
+            "it has {cell_count} cells, and line {first_line} has {first_count}; quote or escape each delimiter in a \
+             cell, and end all rows alike"
+        );
+        Ok(())
+    }
+
     /// Adds the observations of `later` rows of the same file. Fails if they contradict each other.
     pub fn merge_rows(&mut self, later: Self) -> anyhow::Result<()> {
+        if let Some((line, cell_count)) = later.first_row {
+            self.check_cell_count(line, cell_count).with_context(|| format!("line {line}"))?;
+        }
         *self = Self {
+            first_row: self.first_row,
             inferred_null: self.inferred_null.or(later.inferred_null),
             missing_string: self.missing_string.or(later.missing_string),
             unquoted_na: self.unquoted_na.or(later.unquoted_na),

@@ -36,6 +36,12 @@ pub struct ReadOptions {
     /// Read an unquoted CSV cell with this text, such as '', as its field's default
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     pub default: Option<String>,
+    /// The delimiter of a CSV file: a comma, a semicolon, | or `tab` [default: the one that fits the headings]
+    #[arg(long, value_parser = parse_delimiter)]
+    pub delimiter: Option<u8>,
+    /// Each row of a CSV file ends with a delimiter that its header lacks
+    #[arg(long)]
+    pub trailing_delimiter: bool,
     /// How a CSV cell holds a delimiter, a line break or a quote [default: quotes, unless that is ambiguous]
     #[arg(long, value_enum)]
     pub escapes: Option<Escapes>,
@@ -60,6 +66,14 @@ pub struct ReadOptions {
     /// The IANA time zone of the times in a --time-column that have no UTC offset
     #[arg(long, value_name = "ZONE", requires = "time_column", value_parser = find_time_zone)]
     pub time_zone: Option<TimeZone>,
+}
+
+fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
+    match text {
+        "tab" | "\\t" | "\t" => Ok(b'\t'),
+        "," | ";" | "|" => Ok(text.as_bytes()[0]),
+        _ => Err("expected ',', ';', '|' or tab"),
+    }
 }
 
 impl ReadOptions {

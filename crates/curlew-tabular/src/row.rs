@@ -79,7 +79,17 @@ struct CsvRow<'a> {
 impl CsvRow<'_> {
     fn write_object(&mut self, output: &mut Vec<u8>) -> anyhow::Result<()> {
         let Self { header, options, record, line, .. } = *self;
-        ensure!(*record != header.record, "it repeats the header of line {}", header.line);
+        if *record == header.record || header.is_repeated_by(record) {
+            ensure!(header.line > 0, "it is a header, but --columns is for a file without one");
+            bail!("it repeats the header of line {}", header.line);
+        }
+        ensure!(
+            options.has_backslash_escapes()
+                || record.cell_ends[0].1
+                || !record.bytes.starts_with("\u{feff}".as_bytes()),
+            "it starts with a byte-order mark, as a concatenated file does; import each file by itself, or put the \
+             cell in double quotes if the mark is text"
+        );
         self.check_quotes()?;
         if options.escapes.is_none() {
             self.check_escapes()?;
@@ -98,7 +108,15 @@ impl CsvRow<'_> {
                 }
                 _ => format!("a cell that holds {delimiter:?} needs double quotes around it"),
             };
-            anyhow!("it has {cell_count} cells, and the header has {expected_count}; {advice}")
+            let may_have_trailing_delimiter = cell_count == expected_count + 1
+                && !options.trailing_delimiter
+                && record.iter_cells().last().is_some_and(Cell::is_blank);
+            let hint = if may_have_trailing_delimiter {
+                "; if every row ends with an extra delimiter, pass --trailing-delimiter"
+            } else {
+                ""
+            };
+            anyhow!("it has {cell_count} cells, and the header has {expected_count}; {advice}{hint}")
         };
         if cell_count < header.count_required_cells() {
             decode_text(&record.bytes)?;
@@ -112,7 +130,6 @@ impl CsvRow<'_> {
             let Some(column) = heading.and_then(Heading::get_column) else {
                 match heading {
                     Some(heading) => self.skip_cell(heading, index, cell)?,
-                    None if cell.is_blank() => {}
                     None => return Err(create_count_error()),
                 }
                 continue;
@@ -132,7 +149,7 @@ impl CsvRow<'_> {
             }
         }
         object.finish_map(output, field_count);
-        Ok(())
+        self.observations.check_cell_count(line, cell_count)
     }
 
     fn write_value(

@@ -9,7 +9,7 @@ use curlew_types::limits::MAX_ROW_TEXT_BYTES;
 
 use crate::csv::CsvReader;
 use crate::encoding::open_text;
-use crate::header::Header;
+use crate::header::{Header, Heading};
 use crate::options::ReadOptions;
 use crate::record::Record;
 use crate::row::RowDecoder;
@@ -84,6 +84,7 @@ impl RowSource {
         input.by_ref().take(MAX_HEADER_OFFSET_BYTES).read_to_end(&mut start)?;
         let mut header = Header::find(&start, schema, &options)?;
         header.may_be_text_export = !has_byte_order_mark && header.fits_text_export(&options);
+        header.headings.extend(options.trailing_delimiter.then_some(Heading::Empty));
         if allows_partial_rows {
             header.check_required_fields(schema.primary_key().iter().map(|id| schema.get_column(*id)))?;
         } else {

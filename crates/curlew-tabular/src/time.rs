@@ -7,6 +7,10 @@ use jiff::tz::TimeZone;
 
 use crate::cell::quote_cell;
 
+/// The Gregorian calendar repeats after this many years, with its days of the week.
+const CYCLE_YEARS: i16 = 400;
+const CYCLE_NS: i128 = 146_097 * 86_400 * 1_000_000_000;
+
 /// Returns the Unix nanoseconds of the ISO 8601 `text`. `time_zone` applies unless it has a UTC offset or a zone.
 pub fn parse_time_ns(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result<i128> {
     let quoted = || quote_cell(text);
@@ -25,7 +29,16 @@ pub fn parse_time_ns(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result
     })?;
     // The parser reads second 60 as 59.
     ensure!(!text.contains(":60"), "{} is a leap second, which Unix time does not have", quoted());
-    let time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+    ensure!(
+        !may_be_time_range(text, &pieces),
+        "{} may be a range of times, or a time with a UTC offset; give one time, and write one with an offset as \
+         2030-01-31T09:30-05:00",
+        quoted()
+    );
+    // jiff's timestamps end on 9999-12-30, so that year is computed one calendar cycle earlier.
+    let cycle_count = i16::from(pieces.date().year() == 9999);
+    let date = pieces.date().with().year(pieces.date().year() - cycle_count * CYCLE_YEARS).build()?;
+    let time = date.to_datetime(pieces.time().unwrap_or_default());
     let cell_zone = match pieces.time_zone_annotation().map(|annotation| annotation.kind()) {
         None => None,
         Some(TimeZoneAnnotationKind::Offset(offset)) => Some(TimeZone::fixed(*offset)),
@@ -49,7 +62,20 @@ pub fn parse_time_ns(text: &str, time_zone: Option<&TimeZone>) -> anyhow::Result
             )
         })?
     };
-    Ok(timestamp.as_nanosecond())
+    Ok(timestamp.as_nanosecond() + i128::from(cycle_count) * CYCLE_NS)
+}
+
+/// Returns whether the negative UTC offset of `text` may be the end of a range, as in `2030-01-31 08:00-12:00`.
+fn may_be_time_range(text: &str, pieces: &Pieces<'_>) -> bool {
+    let offset_s = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds());
+    // Until 1972, some zones had offsets with seconds, or below -12:00.
+    let is_modern = pieces.date().year() > 1972;
+    let times = text.split_once(' ').and_then(|(_, times)| times.split_once('-'));
+    // A program that writes a space before the time also writes its seconds.
+    let has_range_form = times.is_some_and(|(start, end)| {
+        start.matches(':').count() < 2 || (is_modern && end.matches(':').count() == 2)
+    });
+    pieces.time_zone_annotation().is_none() && (has_range_form || (is_modern && offset_s < -12 * 3600))
 }
 
 #[cfg(test)]
@@ -72,6 +98,10 @@ mod tests {
             ("2030-01-01T05:00[+05:00]", 1_893_456_000_000),
             ("1900-01-01 05:21:10+05:21:10", -2_208_988_800_000),
             ("1969-12-31T23:59:59.999Z", -1),
+            ("2029-12-31 19:00:00-05", 1_893_456_000_000),
+            ("2029-12-31T12:00-12:00", 1_893_456_000_000),
+            ("9999-12-31 01:00", 253_402_214_400_000),
+            ("9999-12-31 23:59:59.999Z", 253_402_300_799_999),
         ] {
             assert_eq!(parse_time_ns(text, Some(&berlin)).unwrap(), expected_ms * 1_000_000, "{text}");
         }
@@ -86,6 +116,10 @@ mod tests {
             ("2030-01-01T09:30+01:00[America/New_York]", None, "is not that of its time zone"),
             ("2030-01-01T09:30[Mars/Olympus]", Some(&berlin), "Mars/Olympus"),
             ("2016-12-31T23:59:60Z", None, "leap second"),
+            ("2030-01-01T13:00-17:00", None, "range of times"),
+            ("2030-01-01 8:00-12:00", None, "range of times"),
+            ("2030-01-01 22:00-06:00", None, "range of times"),
+            ("2030-01-01 08:00:00-11:30:00", None, "range of times"),
         ] {
             let error = parse_time_ns(text, time_zone).unwrap_err().to_string();
             assert!(error.contains(expected), "{text}: {error}");

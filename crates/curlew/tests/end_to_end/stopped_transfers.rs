@@ -309,3 +309,23 @@ fn a_larger_cycle_is_refused_and_imports_in_two_steps() {
     run_successful(create_import().arg("--replace"));
     assert!(parse_lines(&importer.export_table("people")) == parse_lines(&text));
 }
+
+#[test]
+fn no_row_commits_after_the_rejection_of_a_row_that_it_refers_to() {
+    let importer = Importer::start_with_source(&format!(
+        "{PEOPLE_TABLE}
+         export const badges = table({{ id: t.int(), owner: t.ref(people) }}, {{ primaryKey: 'id' }});"
+    ));
+    let proxy = BlockingProxy::start(&importer, |sent| sent.starts_with(b"GET"));
+    let directory = importer.directory.path().join("tables");
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("people.csv"), "id\n7").unwrap();
+    std::fs::write(directory.join("badges.csv"), "id,owner\n1,7").unwrap();
+    let command = importer.create_command_for_url(&proxy.url, &["import", directory.to_str().unwrap()]);
+    let mut import = proxy.spawn_until_blocked(command);
+    importer.admin.call("addPerson", json!({ "id": 7 }));
+    proxy.release_connections();
+    assert_contains(import.wait_for_notice("the import stopped: "), "the inserted row already exists");
+    assert_eq!(import.wait_for_exit().code(), Some(1));
+    assert_eq!(importer.export_table("badges"), "");
+}

@@ -1,5 +1,6 @@
 //! Packs checked rows into the arguments of import calls.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Read, Seek, Write};
 
@@ -7,7 +8,7 @@ use anyhow::Context;
 use curlew_protocol::admin::ImportArguments;
 use curlew_protocol::codec::{decode_link_message, encode_link_message};
 use curlew_types::msgpack::Reader;
-use curlew_types::{CallError, Column, Payload};
+use curlew_types::{CallError, Column, Payload, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::inputs::{Inputs, Location};
@@ -55,6 +56,18 @@ impl Batch {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether one of its rows may refer to a row of `earlier`.
+    pub fn may_refer_to(&self, earlier: &Self, inputs: &Inputs) -> bool {
+        let mut references = self.iter_schemas(inputs).flat_map(|schema| &schema.references);
+        references.any(|reference| earlier.iter_schemas(inputs).any(|schema| schema.id == reference.target))
+    }
+
+    fn iter_schemas<'a>(&self, inputs: &'a Inputs) -> impl Iterator<Item = &'a TableSchema> {
+        let file_indexes =
+            BTreeSet::from_iter(self.locations.iter().map(|location| location.get_file_index()));
+        file_indexes.into_iter().map(|index| &inputs.files[index].schema)
     }
 
     /// Returns whether its rows may commit in several records.

@@ -67,10 +67,16 @@ async fn send_batches(
 ) -> anyhow::Result<(Vec<BatchOutcome>, Option<String>)> {
     let (client, mut signals) = (connection.create_websocket_client().await?, StopSignals::register()?);
     let bar = create_row_bar("importing", spool.row_count);
-    let (mut batches, mut pending) = (spool.read_batches()?, VecDeque::new());
+    let (mut batches, mut pending) = (spool.read_batches()?.peekable(), VecDeque::new());
     let (mut outcomes, mut stop_reason) = (Vec::new(), None);
     loop {
         while stop_reason.is_none() && pending.len() < MAX_PENDING_BATCHES {
+            // A session continues after a rejection, and another writer's row may have taken the rejected key.
+            if let Some(Ok(batch)) = batches.peek()
+                && pending.iter().any(|(_, earlier)| batch.may_refer_to(earlier, inputs))
+            {
+                break;
+            }
             match batches.next() {
                 Some(Ok(batch)) => {
                     pending.push_back((

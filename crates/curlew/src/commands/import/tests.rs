@@ -231,9 +231,12 @@ async fn null_the_empty_string_and_the_default_are_told_apart_or_refused() {
     check_cases(&[
         (&string, empty_cells, &[], r#"["",""]"#),
         (&nullable, empty_cells, &[], r#"[null,""]"#),
+        (&nullable, "id,value\n1,", &[], "line 2: an empty cell may be the empty string or a missing value"),
+        (&defaulted, "id,value\n1,", &[], "line 2: an empty cell may be the empty string or a missing value"),
+        (&defaulted, "id,value\n1,", &["--escapes=quotes"], r#"["kg"]"#),
+        (&defaulted, "id,value\n1,", &["--escapes=backslashes"], r#"[""]"#),
         (&nullable, empty_cells, &["--null=NA"], r#"["",""]"#),
         (&defaulted, empty_cells, &[], r#"["kg",""]"#),
-        (&defaulted, empty_cells, &["--null="], r#"["",""]"#),
         (&both, empty_cells, &[], "line 2: value: an empty cell may be null or the field's default"),
         (&both, empty_cells, &["--null="], r#"[null,""]"#),
         (&both, empty_cells, &["--default="], r#"["kg",""]"#),
@@ -273,9 +276,9 @@ async fn a_null_marker_makes_other_cells_of_its_file_ambiguous() {
         let read_text = |text: String| {
             read_table(create_table(fields.clone()), text.into(), Format::Csv, ReadOptions::default())
         };
-        // The last row rules out a text export, which alone makes the backslashes ambiguous.
+        // The last row rules out a text export, which alone makes the cell ambiguous.
         read_text(text.clone() + "2,C:\\Users,1,1,[]").await.unwrap();
-        assert_eq!(read_text(text.clone()).await.is_ok(), name.is_empty());
+        assert!(read_text(text.clone()).await.unwrap_err().contains("--escapes"));
         let error = read_text(text + "2,Bob,1,1,\\N").await.unwrap_err();
         assert!(error.starts_with(expected) && error.contains("line 50000 writes null as \\N"), "{error}");
     }
@@ -354,4 +357,80 @@ async fn mutated_files_give_valid_rows_or_name_a_line() {
             Err(error) => assert!(error.starts_with("line "), "{error}"),
         }
     }
+}
+
+#[tokio::test]
+async fn an_empty_cell_that_is_null_gives_no_other_value() {
+    let [string, nullable] = [json!("string"), json!({ "nullable": "int" })];
+    let [unit, count, both] = [(&string, json!("kg")), (&json!("int"), json!(3)), (&nullable, json!(3))]
+        .map(|(inner, value)| json!({ "default": { "type": inner, "value": value } }));
+    let (text, error) = ("id,value\n1,", "line 2: value: an empty cell stands for null");
+    for (value_type, expected) in [(&string, r#"[""]"#), (&unit, r#"["kg"]"#), (&count, "[3]")] {
+        check_cases(&[
+            (value_type, text, &["--null="], error),
+            (value_type, text, &["--null=", "--default="], expected),
+        ])
+        .await;
+    }
+    check_cases(&[
+        (&both, text, &["--null=", "--default="], "[null]"),
+        (&unit, "id,value\n1,\"\"", &["--null="], r#"[""]"#),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn enum_values_that_look_like_null_are_exact_or_refused() {
+    let region = json!({ "nullable": { "enum": ["NA", "ZA"] } });
+    let grade = json!({ "nullable": { "enum": ["", " ", "a"] } });
+    check_cases(&[
+        (&region, "\"value\"\nNA\nZA", &[], "line 2: NA may be null or text"),
+        (&region, "\"value\"\nNA\n\"NA\"", &[], r#"[null,"NA"]"#),
+        (&grade, "id,value\n1,\"\"\n2, \n3,", &["--null="], r#"[""," ",null]"#),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_row_with_an_extra_empty_cell_is_refused() {
+    let string = json!("string");
+    let long_file = format!("value,\n{}b,", "a\n".repeat(50_000));
+    check_cases(&[
+        (&string, "id,value\n1,a\n2,b,", &[], "line 3: it has 3 cells, and the header has 2"),
+        (&string, "id|value\n1|a|", &["--null="], "line 2: it has 3 cells, and the header has 2"),
+        (&string, "id,value,\n1,a\n2,b,", &[], "line 3: it has 3 cells, and line 2 has 2"),
+        (&string, &long_file, &[], "line 50002: it has 2 cells, and line "),
+        (&string, "id,value\n1,a,\n2,b,", &["--trailing-delimiter"], r#"["a","b"]"#),
+        (&string, "1|a|\n2|b|", &["--trailing-delimiter", "--columns=id,value"], r#"["a","b"]"#),
+        (&string, "id,value\n1,a,\n2,b,,", &["--trailing-delimiter"], "line 3: it has 4 cells"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_header_is_never_imported_as_a_row() {
+    let (string, error) = (json!("string"), "line 3: it repeats the header of line 1");
+    check_cases(&[
+        (&string, "\u{feff}value\na\n\u{feff}value\nb", &[], error),
+        (&string, "id,value\n1,a\n\u{feff}\"id\",\"value\"", &[], error),
+        (&string, "id,value\n1,a\n\"Value\",ID", &[], error),
+        (&string, "value\na", &["--columns=value"], "line 1: it is a header"),
+        (&string, "a\n\u{feff}b", &["--columns=value"], "line 2: it starts with a byte-order mark"),
+        (&string, "value\n\"value\"", &[], r#"["value"]"#),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_flag_settles_hexadecimal_text_and_a_tie_between_delimiters() {
+    let [string, bytes] = ["string", "bytes"].map(|name| json!(name));
+    let flags = ["--columns=id,value", "--escapes=backslashes", "--delimiter=tab"];
+    assert!(read_values(string.clone(), "1\ta,b", &flags[..2]).await.ends_with("pass --delimiter"));
+    check_cases(&[
+        (&string, "1\ta,b", &flags, r#"["a,b"]"#),
+        (&bytes, "value\n00FF", &[], "line 2: value: \"00FF\" may be hexadecimal"),
+        (&bytes, "value\n00FF", &["--bytes=hex"], r#"["AP8="]"#),
+        (&bytes, "value\n00FF", &["--bytes=base64"], r#"["00FF"]"#),
+    ])
+    .await;
 }

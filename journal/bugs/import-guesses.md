@@ -1,0 +1,22 @@
+# `curlew import` chose one of two readings silently
+
+**Found by** independent model testers of input files and of archives. The row on text exports was a known issue. Each import ended with status 0.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| `2,1,250,300,` gave a fee of 1 and a tip of 250. | Blank cells after the last heading were dropped. | A row may not be longer than the header, and all rows have one length, so an empty last heading hides nothing either. `--trailing-delimiter` declares the extra cell. |
+| A SHA-256 hash in hexadecimal became 48 bytes. | Only `0x` counted as a second reading of base64. | Hexadecimal text without a prefix needs `--bytes`. |
+| With `--null ''`, a null became the default, or `""`. | The empty marker skipped the check for a nullable field. | It is refused, and `--default ''` settles it. With both flags a nullable field gets null: otherwise that advice would turn other nulls into defaults. |
+| The enum value `NA` became null. | Only strings showed that a file leaves text unquoted. | Enums do too. |
+| The enum value `""` became the default. | Enums were not textual. | One with a blank value is. |
+| `14:00-18:00` was a time at the offset -18:00. | Every offset that jiff parses was accepted. | An offset below -12:00 is refused, and so is a negative one in the form of a range, such as `08:00-12:00`. |
+| A second header became a row. | Records were compared exactly. | The cells are compared as headings are, in any order and with `--columns`. A byte-order mark at the start of a row is refused. |
+| A text export's empty strings became null. | With commas and a header, a spreadsheet was assumed. | That exception is gone. |
+
+Two refusals are fixed with them. `--delimiter` settles a tie between delimiters. A time in the year 9999 is computed 400 years earlier, because jiff's timestamps end on 9999-12-30. `ctx.toLocalTime` still refuses the last day.
+
+**Rejected.** Accepting extra cells if every row has them: a file of one row, or of amounts that all pass 999, would still shift. Preferring the tab in a tie, and refusing hexadecimal text only if a whole column has it: both are new guesses.
+
+**Cost.** More files need a flag, which the error names. The commonest is a CSV file without any quote or byte-order mark whose only empty cells are nullable or defaulted strings: it needs `--escapes quotes`. pandas' files need `--default ''` if a required string is empty. A time range in the ISO form `T08:00-12:00` is still read as a time with an offset.
+
+**Tests.** The last five of `commands/import/tests.rs`, `null_the_empty_string_and_the_default_are_told_apart_or_refused`, and `time::tests`.
