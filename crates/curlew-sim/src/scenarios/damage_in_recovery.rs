@@ -36,11 +36,11 @@ enum FileFault {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     /// Before the holder starts, and takes part in the recovery.
-    BeforeRecovery,
+    Recovery,
     /// Before the holder, which the recovery has left out, starts.
-    BeforeReturn,
+    Return,
     /// While the holder is sealed.
-    BeforeReadmission,
+    Readmission,
 }
 
 /// Injects `fault` into a random file of the holder whose name starts with `prefix`, if there is one.
@@ -135,10 +135,10 @@ fn check_fault_at_step(step: Step, fault: FileFault, prefix: &'static str) {
         let (shared, disk) = (commit_unshared_writes(world), world.servers[HOLDER].disk.clone());
         world.start_process(BEHIND);
         let mut sealed_seq = None;
-        if step != Step::BeforeRecovery {
+        if step != Step::Recovery {
             recover_on(world, BEHIND);
         }
-        if step == Step::BeforeReadmission {
+        if step == Step::Readmission {
             world.start_process(HOLDER);
             wait_until_sealed(world, HOLDER);
             world.run_for(ms(1000));
@@ -147,14 +147,14 @@ fn check_fault_at_step(step: Step, fault: FileFault, prefix: &'static str) {
         let last_record = list_intact_records(&disk, "").pop_last();
         inject_fault(world, fault, prefix);
         let expected = list_intact_records(&disk, "").split_off(&shared.position.seq.next().0);
-        if step == Step::BeforeReadmission {
+        if step == Step::Readmission {
             // The read errors end half a second into the readmission.
             world.undo_after(ms(3500), |world| world.servers[HOLDER].disk.set_unreadable("", false));
         } else {
             world.faults.record_damage(HOLDER, world.now);
             world.start_process(HOLDER);
         }
-        if step == Step::BeforeRecovery {
+        if step == Step::Recovery {
             recover_with_holder(world);
         } else {
             readmit_holder(world);
@@ -166,7 +166,7 @@ fn check_fault_at_step(step: Step, fault: FileFault, prefix: &'static str) {
         let mut readable = BTreeSet::from_iter(
             list_kept_prefixes(&disk).iter().flat_map(|prefix| list_intact_records(&disk, prefix)),
         );
-        if step == Step::BeforeRecovery {
+        if step == Step::Recovery {
             let epoch = world.get_observations(BEHIND).last_committed.epoch;
             readable.extend(1..=world.checker.count_shared_records(shared.epoch, epoch).1 as u64);
         }
@@ -191,15 +191,15 @@ fn check_every_fault(step: Step) {
 
 #[test]
 fn a_damaged_member_of_a_recovery_keeps_every_intact_record() {
-    check_every_fault(Step::BeforeRecovery);
+    check_every_fault(Step::Recovery);
 }
 
 #[test]
 fn a_lost_member_that_returns_damaged_keeps_every_intact_record() {
-    check_every_fault(Step::BeforeReturn);
+    check_every_fault(Step::Return);
 }
 
 #[test]
 fn a_sealed_node_whose_files_are_damaged_keeps_the_state_in_its_memory() {
-    check_every_fault(Step::BeforeReadmission);
+    check_every_fault(Step::Readmission);
 }
