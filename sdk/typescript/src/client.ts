@@ -74,11 +74,11 @@ export class CurlewClient {
   private branchSuffix = "";
   private session = createSessionId();
   private readonly persistence: Persistence | undefined;
-  private readonly memberships = new Memberships();
+  private readonly memberships = new Memberships(() => this.persistence?.scheduleSave());
   /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
   private streamCursor: string | undefined;
-  /** Whether the restored subscriptions have yet to get the gap notice of `SavedState.hasGap`. */
-  private hasSavedGap = false;
+  /** Whether requests wait for the resume of a `welcome` whose listeners are running. */
+  private isWelcoming = false;
   /** The newest position of `epoch` in any frame. */
   private newestPosition: Position | undefined;
   /**
@@ -242,7 +242,6 @@ export class CurlewClient {
         ...this.subject.saved,
         epoch: this.seenEpoch,
         cursor: this.streamCursor,
-        hasGap: this.hasSavedGap,
         ...this.memberships.captureState(),
       }),
       allocateRequestId: () => this.requests.allocateId(),
@@ -273,7 +272,6 @@ export class CurlewClient {
     const subscriptions = this.memberships.restoreSubscriptions(options.subscriptions ?? [], state);
     for (const { rooms, listener, isResumed } of subscriptions) {
       if (isResumed) {
-        this.hasSavedGap = state.hasGap === true;
         this.rooms.addSubscriber({ rooms, listener, hasLeft: false });
         continue;
       }
@@ -381,7 +379,7 @@ export class CurlewClient {
   }
 
   private flushRequests(): void {
-    if (!this.transport.acceptsRequests) return;
+    if (!this.transport.acceptsRequests || this.isWelcoming) return;
     const frames = this.requests.takeFrames({
       session: this.session,
       epoch: this.epoch,
@@ -433,10 +431,12 @@ export class CurlewClient {
   private handleWelcome({ name, epoch, branch, subject = null }: WelcomeFrame): void {
     if (!this.checkSubject(() => this.subject.acceptWelcome(subject))) return;
     this.node = name;
+    this.isWelcoming = true;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.branchSuffix = branch === undefined ? "" : `-${branch}`;
     this.persistence?.handleWelcome();
     this.liveStore.sendWatches();
+    this.isWelcoming = false;
     this.startResume(0);
     this.flushRequests();
   }
@@ -598,9 +598,9 @@ export class CurlewClient {
     if (id === this.resume?.id) {
       // The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
       this.rooms.unpinRooms(id, true);
-      if (this.hasSavedGap)
-        this.handleGap({ rooms: this.rooms.listAddresses(), reason: "state_changed_after_close", seq });
-      this.hasSavedGap = false;
+      const { hasSavedGap, gapReason: reason = "state_changed_after_close" } = this.memberships;
+      if (hasSavedGap) this.handleGap({ rooms: this.rooms.listAddresses(), reason, seq });
+      this.memberships.hasSavedGap = false;
       this.finishResume();
       return;
     }

@@ -3,7 +3,7 @@
 import type { CurlewClient } from "./client.ts";
 import { encodeCallKey } from "./comparison-key.ts";
 import { CurlewError } from "./errors.ts";
-import { type LiveQuerySnapshot, type LiveView, LOADING_SNAPSHOT } from "./live-view.ts";
+import { type LiveQuerySnapshot, type LiveView, LOADING_SNAPSHOT, type RetainedResult } from "./live-view.ts";
 import type { Call, FieldTypes } from "./protocol.ts";
 import type { QueryCall } from "./typed.ts";
 
@@ -20,8 +20,9 @@ export class LiveQuery<Result> {
   /** `undefined` if the call cannot be sent. */
   private readonly target: { call: Call; callKey: string } | undefined;
   private listenerCount = 0;
-  /** The snapshot while the call is not watched, and until a new watch has loaded. */
-  private idleSnapshot: LiveQuerySnapshot<Result> = LOADING_SNAPSHOT;
+  /** The snapshot while the call is not watched and has no result. */
+  private readonly initialSnapshot: LiveQuerySnapshot<Result> = LOADING_SNAPSHOT;
+  private retained: RetainedResult | undefined;
 
   constructor(
     private readonly client: CurlewClient,
@@ -33,19 +34,19 @@ export class LiveQuery<Result> {
       this.target = { call: copy, callKey: encodeCallKey(copy) };
     } catch (error) {
       if (!(error instanceof CurlewError)) throw error;
-      this.idleSnapshot = { ...LOADING_SNAPSHOT, status: "failed", error };
+      this.initialSnapshot = { ...LOADING_SNAPSHOT, status: "failed", error };
     }
   }
 
   /** The fields of the result's rows that JSON carries as text. For this package only. */
   get fieldTypes(): FieldTypes | undefined {
-    return this.findView()?.fieldTypes;
+    return (this.findLoadedView() ?? this.retained?.state)?.fieldTypes;
   }
 
   /** Returns the same object until the result or the status changes. */
   readonly getSnapshot = (): LiveQuerySnapshot<Result> => {
-    const snapshot = this.findView()?.snapshot as LiveQuerySnapshot<Result> | undefined;
-    return snapshot && snapshot.status !== "loading" ? snapshot : this.idleSnapshot;
+    const snapshot = (this.findLoadedView() ?? this.retained)?.snapshot;
+    return (snapshot ?? this.initialSnapshot) as LiveQuerySnapshot<Result>;
   };
 
   /**
@@ -61,7 +62,7 @@ export class LiveQuery<Result> {
     return () => {
       if (!isSubscribed) return;
       isSubscribed = false;
-      if (--this.listenerCount === 0) this.idleSnapshot = createIdleSnapshot(this.getSnapshot());
+      if (--this.listenerCount === 0) this.retained = this.findView()?.retainResult();
       unsubscribe();
     };
   };
@@ -76,14 +77,20 @@ export class LiveQuery<Result> {
     return this.target && this.client.liveStore.findView(this.target.callKey);
   }
 
+  /** A view that only other live queries have subscribed to may still lack this one's last result. */
+  private findLoadedView(): LiveView | undefined {
+    const view = this.findView();
+    return view?.snapshot.status === "loading" ? undefined : view;
+  }
+
   private watchCall(call: Call, listener: () => void): () => void {
     const { pageContext } = this;
     const subscriber = {
       onChange: () => listener(),
       aliasKey: pageContext && encodeCallKey(pageContext.listCall),
     };
-    const previousResult = this.idleSnapshot.committedResult ?? pageContext?.previousResult;
-    return this.client.liveStore.subscribeToCall(call, subscriber, previousResult);
+    const previousResult = this.retained?.snapshot.committedResult ?? pageContext?.previousResult;
+    return this.client.liveStore.subscribeToCall(call, subscriber, previousResult, this.retained);
   }
 
   /** Calls `listener` once, as the node's refusal of the call would. */
@@ -94,20 +101,4 @@ export class LiveQuery<Result> {
       isCancelled = true;
     };
   }
-}
-
-/** Nothing ends the optimistic updates of a call that is not watched, so the snapshot has none. */
-function createIdleSnapshot<Result>({
-  committedResult,
-  seq,
-}: LiveQuerySnapshot<Result>): LiveQuerySnapshot<Result> {
-  if (committedResult === undefined) return LOADING_SNAPSHOT;
-  return {
-    status: "reloading",
-    result: committedResult,
-    committedResult,
-    seq,
-    error: undefined,
-    isOptimistic: false,
-  };
 }

@@ -9,7 +9,7 @@ import { type Codec, measureEncodedBytes } from "./codec.ts";
 import { encodeCallKey } from "./comparison-key.ts";
 import { type DelayProbe, PROBE_INTERVAL_MS } from "./delay-probe.ts";
 import type { CurlewError } from "./errors.ts";
-import { LiveView, type ViewSubscriber } from "./live-view.ts";
+import { LiveView, type RetainedResult, type ViewSubscriber } from "./live-view.ts";
 import {
   type LivePosition,
   type OptimisticUpdate,
@@ -92,10 +92,16 @@ export class LiveStore {
   }
 
   /** Watches `call` until the returned function is called. A new watch reuses the equal rows of `previousResult`. */
-  subscribeToCall(call: Call, subscriber: ViewSubscriber, previousResult: unknown): () => void {
+  subscribeToCall(
+    call: Call,
+    subscriber: ViewSubscriber,
+    previousResult: unknown,
+    retained?: RetainedResult,
+  ): () => void {
     const callKey = encodeCallKey(call);
     const view = this.viewsByCallKey.get(callKey) ?? new LiveView(call.name, callKey);
     this.viewsByCallKey.set(callKey, view);
+    if (retained) view.restoreResult(retained);
     view.subscribers.add(subscriber);
     if (!this.isClosed) this.stopProbing ??= this.startProbing();
     // No listener runs before its `subscribe` has returned.
@@ -104,7 +110,7 @@ export class LiveStore {
       this.watches.startWatch(view, call, previousResult);
       this.publishChanges([view]);
     });
-    if (view.snapshot.status !== "loading") {
+    if (view.snapshot.status !== "loading" && view.snapshot !== retained?.snapshot) {
       this.unnotifiedSubscribers.add(subscriber);
       Promise.resolve().then(() => this.notifySubscribers());
     }

@@ -62,6 +62,13 @@ export interface ViewContext {
   reportError(error: unknown): void;
 }
 
+/** The last result of a view, from which a later view of its call starts. */
+export interface RetainedResult {
+  readonly state: WatchState;
+  /** Nothing ends the optimistic updates of a call that is not watched, so it has none. */
+  readonly snapshot: LiveQuerySnapshot<unknown>;
+}
+
 export class LiveView {
   readonly subscribers = new Set<ViewSubscriber>();
   private state = INITIAL_WATCH_STATE;
@@ -87,6 +94,33 @@ export class LiveView {
   /** The updates that the result does not reflect, or that the first result may not. */
   get unreflectedUpdates(): readonly OptimisticUpdate[] {
     return this.inputs.updates;
+  }
+
+  /** Returns `undefined` before the first result. */
+  retainResult(): RetainedResult | undefined {
+    const { committedResult, seq } = this.currentSnapshot;
+    if (committedResult === undefined) return undefined;
+    return {
+      state: { ...this.state, phase: "ungrouped", position: this.position, error: undefined },
+      snapshot: {
+        status: "reloading",
+        result: committedResult,
+        committedResult,
+        seq,
+        error: undefined,
+        isOptimistic: false,
+      },
+    };
+  }
+
+  /** Shows `retained` unless the view's own result is as new. */
+  restoreResult({ state, snapshot }: RetainedResult): void {
+    if (this.state.result !== undefined && isAtOrAfter(this.position, state.position)) return;
+    this.state = { ...state, error: this.state.error };
+    this.position = state.position;
+    // Earlier subscribers are notified only if `refreshSnapshot` makes the change.
+    if (this.subscribers.size === 0)
+      [this.currentSnapshot, this.inputs] = [snapshot, { result: state.result, updates: [] }];
   }
 
   isTargetOf(updates: OptimisticUpdates): boolean {
@@ -170,6 +204,10 @@ export class LiveView {
   }
 }
 
-function hasCurrentResult({ error, position }: WatchState, groupPosition: LivePosition): boolean {
-  return error === undefined && position.connectionNumber === groupPosition.connectionNumber;
+function hasCurrentResult({ result, error, position }: WatchState, groupPosition: LivePosition): boolean {
+  return (
+    result !== undefined &&
+    error === undefined &&
+    position.connectionNumber === groupPosition.connectionNumber
+  );
 }

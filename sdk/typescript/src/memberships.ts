@@ -2,7 +2,7 @@
 
 import { overrideOptions } from "./options.ts";
 import type { PersistentSubscription } from "./persistence.ts";
-import type { JoinOptions } from "./rooms.ts";
+import type { Gap, JoinOptions } from "./rooms.ts";
 import type { SavedState } from "./stored-value.ts";
 
 export interface RestoredSubscription {
@@ -26,9 +26,19 @@ function countItems(items: string[]): Map<string, number> {
 export class Memberships {
   /** Maps the name of each present membership to its room. */
   private readonly rooms = new Map<string, string>();
+  /** The calls of `onGap` that are running or have failed. The saved state may lack the events that they reload. */
+  private unhandledGapCount = 0;
+  /** The reason of the last gap notice. */
+  gapReason: string | undefined;
+  /** Whether the restored subscriptions have yet to get the gap notice of `SavedState.hasGap`. */
+  hasSavedGap = false;
 
-  captureState(): Pick<SavedState, "rooms" | "memberships"> {
-    return { rooms: [...this.rooms.values()], memberships: [...this.rooms.keys()] };
+  constructor(private readonly onGapHandled: () => void) {}
+
+  captureState(): Pick<SavedState, "rooms" | "memberships" | "hasGap" | "gapReason"> {
+    const hasGap = this.hasSavedGap || this.unhandledGapCount > 0;
+    const gapReason = hasGap ? this.gapReason : undefined;
+    return { rooms: [...this.rooms.values()], memberships: [...this.rooms.keys()], hasGap, gapReason };
   }
 
   /** Returns `subscriptions` with listeners that keep their memberships current. */
@@ -36,6 +46,7 @@ export class Memberships {
     subscriptions: readonly PersistentSubscription[],
     state: SavedState,
   ): RestoredSubscription[] {
+    this.gapReason = state.gapReason;
     const savedNames = state.memberships && new Set(state.memberships);
     const savedCounts = countItems(state.rooms);
     const declaredCounts = countItems(subscriptions.flatMap(listRooms));
@@ -59,12 +70,14 @@ export class Memberships {
       };
       const isResumed = [...names].every(([room, name]) => isSaved(room, name));
       if (isResumed) addMemberships();
+      this.hasSavedGap ||= isResumed && state.hasGap === true;
       const listener = overrideOptions<JoinOptions<unknown>>(subscription, {
         timeoutMs: Infinity,
         onJoined: (...values) => {
           addMemberships();
           return subscription.onJoined?.(...values);
         },
+        onGap: (gap) => this.trackGap(gap, () => subscription.onGap?.(gap)),
         onRemoved: (removal) => {
           this.rooms.delete(names.get(removal.room) as string);
           return subscription.onRemoved?.(removal);
@@ -72,5 +85,16 @@ export class Memberships {
       });
       return { rooms, listener, isResumed };
     });
+  }
+
+  private trackGap({ reason }: Gap, runListener: () => unknown): unknown {
+    const finishGap = () => {
+      this.unhandledGapCount--;
+      this.onGapHandled();
+    };
+    this.unhandledGapCount++;
+    this.gapReason = reason;
+    const result = runListener() as Partial<PromiseLike<unknown>> | null | undefined;
+    return typeof result?.then === "function" ? Promise.resolve(result).then(finishGap) : finishGap();
   }
 }

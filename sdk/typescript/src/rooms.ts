@@ -44,6 +44,7 @@ export interface JoinOptions<Result, Events = AnyEvents> {
   onEvent?(event: RoomEvent<Events>): void;
   /** Called after the subscription's last event of record `seq`, which is one transaction. */
   onRecordEnd?(seq: number): void;
+  /** With `persistence`, return the promise of the reload. The next client repeats the notice unless that resolves. */
   onGap?(gap: Gap): void;
   onRemoved?(removal: Removal): void;
   /** Overrides the client's `timeoutMs` for the join itself. */

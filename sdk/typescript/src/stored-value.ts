@@ -35,8 +35,10 @@ export interface SavedState extends SavedSubject {
   rooms: string[];
   /** Names the subscription of each of `rooms`. A value that an older library wrote has none. */
   memberships?: string[] | undefined;
-  /** Whether `appState` may lack a part of the record at `cursor`, so that a resume needs a gap notice. */
+  /** Whether `appState` may lack events up to `cursor`, so that a resume needs a gap notice. */
   hasGap?: boolean | undefined;
+  /** The reason of that notice. The default is `state_changed_after_close`. */
+  gapReason?: string | undefined;
   appState?: unknown;
 }
 

@@ -209,7 +209,7 @@ export class Watches<Owner> {
           phase: late ? "ungrouped" : "grouped",
           position,
         });
-        watch.previousResult = watch.state.result;
+        if (watch.state.result !== undefined) watch.previousResult = watch.state.result;
         if (update.result !== undefined) watch.resultId = update.id;
         watch.refusalCount = 0;
       } catch (error) {

@@ -1,0 +1,44 @@
+// A gap notice stays in the saved state until the reload that it starts has succeeded.
+
+import { expect, test, vi } from "vitest";
+import type { Gap } from "../../src/index.ts";
+import { createPosition } from "./harness.ts";
+import { connectAnn, startAnn, TestStorage } from "./saved-state.ts";
+
+/** Runs a client on a copy of `storage` until it has resumed, and returns that copy. */
+async function resumeCopy(storage: TestStorage, onGap: (gap: Gap) => unknown): Promise<TestStorage> {
+  const copy = new TestStorage(storage.text);
+  const socket = await connectAnn(await startAnn(copy, { subscriptions: [{ rooms: "feed", onGap }] }));
+  for (const { id } of socket.takeFrames("resume"))
+    socket.deliverFrame({ joined: { id, ...createPosition(7) } });
+  socket.deliverEvent("feed", 8);
+  await vi.advanceTimersByTimeAsync(100);
+  return copy;
+}
+
+const throwError = () => {
+  throw new Error("the reload failed");
+};
+
+test.for([
+  ["is running", () => new Promise(() => {}), 1],
+  ["has rejected", async () => throwError(), 1],
+  ["has thrown", throwError, 1],
+  ["has resolved", () => new Promise((resolve) => setTimeout(resolve, 50)), 0],
+  ["was synchronous", () => {}, 0],
+] as const)("a restart after a reload that %s", async ([, reloadState, expectedCount]) => {
+  const storage = new TestStorage();
+  const socket = await connectAnn(
+    await startAnn(storage, { subscriptions: [{ rooms: "feed", onGap: reloadState }] }),
+  );
+  socket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+  socket.deliverFrame({ gap: { rooms: ["feed"], reason: "history_expired", seq: 5 } });
+  socket.deliverEvent("feed", 6);
+  await vi.advanceTimersByTimeAsync(100);
+
+  // The second client's reload ends as the first one's did, and the third one's succeeds.
+  const onGap = vi.fn();
+  await resumeCopy(await resumeCopy(await resumeCopy(storage, reloadState), onGap), onGap);
+  const gap = { rooms: ["feed"], reason: "history_expired", seq: 7 };
+  expect(onGap.mock.calls.flat()).toEqual(Array(expectedCount).fill(gap));
+});
