@@ -230,7 +230,7 @@ impl ClientCore {
             (Err(error), Some(failure_count)) => self.handle_refused_resume(now, error, failure_count),
             (Err(error), None) if cursor.is_none() || !is_call => self.handle_unstored_error(now, id, error),
             (result, _) if is_call => {
-                self.requests.finish_call(now, id, &result);
+                self.requests.finish_call(now, id, &result, cursor);
                 let reply = Reply { result, cursor };
                 if is_mutation {
                     self.watches.handle_mutation_reply(now, id, reply, &mut self.notifications);

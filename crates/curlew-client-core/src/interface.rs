@@ -35,6 +35,9 @@ pub struct CoreConfig {
     pub max_pending_requests: usize,
     /// The total size of pending requests past which new ones fail with `overloaded`.
     pub max_pending_bytes: usize,
+    /// Whether a saved mutation's outcome stays in the store until `ClientCore::acknowledge_outcome`. The two limits
+    /// above also bound those outcomes, of which the oldest are deleted first.
+    pub saves_outcomes: bool,
 }
 
 impl Default for CoreConfig {
@@ -47,6 +50,7 @@ impl Default for CoreConfig {
             heartbeat_interval: None,
             max_pending_requests: 16_384,
             max_pending_bytes: 64 << 20,
+            saves_outcomes: false,
         }
     }
 }

@@ -36,7 +36,9 @@ pub use self::interface::{
 use self::liveness::{Liveness, Verdict};
 use self::requests::{Body, Requests, SendContext};
 use self::rooms::Rooms;
-pub use self::saved_state::{FirstSend, Identity, LogError, SavedMutation, SavedState, StateChange};
+pub use self::saved_state::{
+    FirstSend, Identity, LogError, SavedMutation, SavedOutcome, SavedState, StateChange,
+};
 use self::standby::{MoveCause, Standby};
 use self::subject::ClientSubject;
 use self::token::Token;
@@ -557,6 +559,7 @@ impl ClientCore {
             self.requests.resend_successor(id);
         }
         let error = report_unstored(cause, request.may_have_run());
+        self.requests.save_outcome(id, &request, &Err(error.clone()), None);
         match request.body {
             Body::Join { .. } => {
                 self.notifications.push_back(Notification::Joined { id, result: Err(error) })

@@ -15,7 +15,7 @@ use super::backoffs::Backoffs;
 use super::{CoreConfig, RequestId, RequestOptions};
 use crate::failure::BackoffCause;
 use crate::save_queue::SaveQueue;
-use crate::saved_state::{FirstSend, SavedMutation};
+use crate::saved_state::{FirstSend, SavedMutation, SavedOutcome, SavedState};
 
 /// An upper bound on a MessagePack frame's bytes apart from its names, rooms and arguments.
 const FRAME_OVERHEAD_BYTES: usize = 256;
@@ -221,16 +221,17 @@ impl Requests {
         self.mark_ready(id);
     }
 
-    /// Starts saving. The store may be an old copy, so each of its `mutations` may have run.
-    pub(crate) fn restore_mutations(&mut self, now: Duration, mutations: BTreeMap<RequestId, SavedMutation>) {
+    /// Starts saving. The store may be an old copy, so each of its mutations may have run.
+    pub(crate) fn restore_mutations(&mut self, now: Duration, state: SavedState, config: &CoreConfig) {
         assert_eq!(self.last_id, 0, "a state must be restored before the first request");
-        self.save_queue = Some(Box::new(SaveQueue::new(mutations.keys().copied().collect())));
-        for (id, SavedMutation { name, args, timeout, first_send }) in mutations {
+        self.save_queue = Some(Box::new(SaveQueue::new(&state, config)));
+        self.last_id = state.outcomes.last_key_value().map_or(0, |(&id, _)| id);
+        for (id, SavedMutation { name, args, timeout, first_send }) in state.mutations {
             let body = Body::Mutation { name, args, first_send };
             let request = self.create_request(now, body, timeout, RequestOptions::default());
             self.add_request(id, Request { unrefused_attempt_count: 1, ..request });
             self.unprepared_ids.extend(first_send.is_none().then_some(id));
-            self.last_id = id;
+            self.last_id = self.last_id.max(id);
         }
     }
 
@@ -342,9 +343,29 @@ impl Requests {
         Some(request)
     }
 
+    /// Keeps the outcome of the removed `request` for the next client, if that request was a saved mutation.
+    pub(crate) fn save_outcome(
+        &mut self,
+        id: RequestId,
+        request: &Request,
+        result: &CallResult,
+        cursor: Option<Cursor>,
+    ) {
+        if let (Some(queue), Body::Mutation { name, args, .. }) = (&mut self.save_queue, &request.body) {
+            queue.save_outcome(id, || SavedOutcome::new(name.clone(), args.clone(), result.clone(), cursor));
+        }
+    }
+
     /// Ends the query or mutation that has got `result`.
-    pub(crate) fn finish_call(&mut self, now: Duration, id: RequestId, result: &CallResult) {
+    pub(crate) fn finish_call(
+        &mut self,
+        now: Duration,
+        id: RequestId,
+        result: &CallResult,
+        cursor: Option<Cursor>,
+    ) {
         let Some(request) = self.remove_request(id) else { return };
+        self.save_outcome(id, &request, result, cursor);
         if request.is_sent_mutation() {
             self.acknowledgement.record_result(now, result);
             if let Some(queue) = &mut self.save_queue {

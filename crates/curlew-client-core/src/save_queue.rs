@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use crate::RequestId;
 use crate::failure::draw_backoff;
-use crate::saved_state::{Identity, SavedMutation, StateChange};
+use crate::saved_state::{Identity, SavedMutation, SavedOutcome, SavedState, StateChange};
+use crate::{CoreConfig, RequestId};
 
 /// How long the deletion of a mutation with an outcome waits, so that it shares the next mutation's write.
 const DELETION_DELAY: Duration = Duration::from_millis(100);
@@ -16,6 +16,7 @@ const DELETION_DELAY: Duration = Duration::from_millis(100);
 struct Changes {
     identity: Option<Identity>,
     mutations: BTreeMap<RequestId, Option<SavedMutation>>,
+    outcomes: BTreeMap<RequestId, Option<SavedOutcome>>,
 }
 
 /// One write is in progress at a time, and the changes that arrive meanwhile share the next.
@@ -27,13 +28,51 @@ pub(crate) struct SaveQueue {
     writing: Option<Changes>,
     /// The mutations that the store may hold.
     stored_ids: BTreeSet<RequestId>,
+    /// The size of each saved outcome that the application has not read, and the sum of those sizes.
+    outcome_sizes: BTreeMap<RequestId, usize>,
+    outcome_bytes: usize,
+    /// The limits on their number and on that sum, if outcomes are saved.
+    outcome_limits: Option<(usize, usize)>,
     failure_count: u32,
     retry_at: Option<Duration>,
 }
 
 impl SaveQueue {
-    pub(crate) fn new(stored_ids: BTreeSet<RequestId>) -> Self {
-        Self { stored_ids, ..Self::default() }
+    pub(crate) fn new(state: &SavedState, config: &CoreConfig) -> Self {
+        Self {
+            stored_ids: state.mutations.keys().copied().collect(),
+            outcome_sizes: state.outcomes.iter().map(|(&id, outcome)| (id, outcome.count_bytes())).collect(),
+            outcome_bytes: state.outcomes.values().map(SavedOutcome::count_bytes).sum(),
+            outcome_limits: config
+                .saves_outcomes
+                .then_some((config.max_pending_requests, config.max_pending_bytes)),
+            ..Self::default()
+        }
+    }
+
+    /// Adds the outcome of mutation `id` to the write that deletes that mutation.
+    pub(crate) fn save_outcome(&mut self, id: RequestId, create_outcome: impl FnOnce() -> SavedOutcome) {
+        let Some((max_count, max_bytes)) = self.outcome_limits.filter(|_| self.may_be_stored(id)) else {
+            return;
+        };
+        let outcome = create_outcome();
+        while (self.outcome_sizes.len() >= max_count
+            || self.outcome_bytes + outcome.count_bytes() > max_bytes)
+            && let Some((&oldest_id, _)) = self.outcome_sizes.first_key_value()
+        {
+            self.delete_outcome(oldest_id);
+        }
+        self.outcome_bytes += outcome.count_bytes();
+        self.outcome_sizes.insert(id, outcome.count_bytes());
+        self.queued.outcomes.insert(id, Some(outcome));
+    }
+
+    /// Returns whether `id` had a saved outcome. If so, the caller must request the write.
+    pub(crate) fn delete_outcome(&mut self, id: RequestId) -> bool {
+        let Some(byte_count) = self.outcome_sizes.remove(&id) else { return false };
+        self.outcome_bytes -= byte_count;
+        self.queued.outcomes.insert(id, None);
+        true
     }
 
     pub(crate) fn save_identity(&mut self, identity: Identity) {
@@ -77,7 +116,9 @@ impl SaveQueue {
     }
 
     fn has_queued_changes(&self) -> bool {
-        self.queued.identity.is_some() || !self.queued.mutations.is_empty()
+        self.queued.identity.is_some()
+            || !self.queued.mutations.is_empty()
+            || !self.queued.outcomes.is_empty()
     }
 
     pub(crate) fn start_write(&mut self) -> Option<Vec<StateChange>> {
@@ -85,10 +126,19 @@ impl SaveQueue {
             return None;
         }
         self.write_at.take_if(|write_at| write_at.is_zero())?;
-        let Changes { identity, mutations } = self.writing.insert(std::mem::take(&mut self.queued));
+        let Changes { identity, mutations, outcomes } = self.writing.insert(std::mem::take(&mut self.queued));
         self.stored_ids.extend(mutations.keys());
         let mutations = mutations.iter().map(|(&id, mutation)| StateChange::Mutation(id, mutation.clone()));
-        Some(identity.clone().map(StateChange::Identity).into_iter().chain(mutations).collect())
+        let outcomes = outcomes.iter().map(|(&id, outcome)| StateChange::Outcome(id, outcome.clone()));
+        Some(
+            identity
+                .clone()
+                .map(StateChange::Identity)
+                .into_iter()
+                .chain(mutations)
+                .chain(outcomes)
+                .collect(),
+        )
     }
 
     pub(crate) fn finish_write(&mut self) {
@@ -105,6 +155,7 @@ impl SaveQueue {
         let mut later = std::mem::replace(&mut self.queued, self.writing.take().unwrap_or_default());
         self.queued.identity = later.identity.or(self.queued.identity.take());
         self.queued.mutations.append(&mut later.mutations);
+        self.queued.outcomes.append(&mut later.outcomes);
         self.request_write();
         self.retry_at = Some(now + draw_backoff(rng, self.failure_count));
         self.failure_count = self.failure_count.saturating_add(1);

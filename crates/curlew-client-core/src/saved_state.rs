@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use curlew_types::{Epoch, Payload, SessionId};
+use curlew_protocol::frame::ErrorBody;
+use curlew_types::{CallError, CallResult, Cursor, Epoch, Payload, SessionId};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::RequestId;
+use crate::failure::convert_error_body;
+use crate::{Reply, RequestId};
 
 /// The first line of a log.
 const LOG_HEADER: &str = "curlew client log 1\n";
@@ -25,6 +27,8 @@ pub struct SavedState {
     pub identity: Option<Identity>,
     /// The mutations that have not ended. Ids increase across sessions, so this is their order.
     pub mutations: BTreeMap<RequestId, SavedMutation>,
+    /// The mutations that have ended, and whose outcomes the application has not read.
+    pub outcomes: BTreeMap<RequestId, SavedOutcome>,
 }
 
 /// The user and the history to which a state belongs.
@@ -56,6 +60,48 @@ pub struct SavedMutation {
     pub first_send: Option<FirstSend>,
 }
 
+/// A mutation that has ended. It is never sent again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedOutcome {
+    /// The procedure.
+    pub name: Arc<str>,
+    /// Its arguments.
+    #[serde(serialize_with = "serialize_payload", deserialize_with = "deserialize_payload")]
+    pub args: Payload,
+    /// Its result, or the data of `error`, which JSON would not keep exactly.
+    #[serde(serialize_with = "serialize_payload", deserialize_with = "deserialize_payload")]
+    value: Payload,
+    error: Option<ErrorBody>,
+    cursor: Option<Cursor>,
+}
+
+impl SavedOutcome {
+    pub(crate) fn new(name: Arc<str>, args: Payload, result: CallResult, cursor: Option<Cursor>) -> Self {
+        let (value, error) = match result {
+            Ok(value) => (value, None),
+            Err(mut error) => {
+                (error.data.take().unwrap_or(Payload::NULL), Some(ErrorBody::new(error, false)))
+            }
+        };
+        Self { name, args, value, error, cursor }
+    }
+
+    pub(crate) fn to_reply(&self) -> Reply {
+        let result = match self.error.clone() {
+            None => Ok(self.value.clone()),
+            Some(error) => {
+                let data = Some(self.value.clone()).filter(|data| *data != Payload::NULL);
+                Err(CallError { data, ..convert_error_body(error) })
+            }
+        };
+        Reply { result, cursor: self.cursor }
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.args.0.len() + self.value.0.len() + self.error.as_ref().map_or(0, |error| error.message.len())
+    }
+}
+
 /// What a mutation's first send fixes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FirstSend {
@@ -75,6 +121,8 @@ pub enum StateChange {
     Identity(Identity),
     /// Replaces a mutation, or with `None` deletes it.
     Mutation(RequestId, Option<SavedMutation>),
+    /// Replaces an outcome, or with `None` deletes it.
+    Outcome(RequestId, Option<SavedOutcome>),
 }
 
 /// Why bytes are not a log.
@@ -96,6 +144,8 @@ impl SavedState {
                 StateChange::Identity(identity) => self.identity = Some(identity),
                 StateChange::Mutation(id, Some(mutation)) => drop(self.mutations.insert(id, mutation)),
                 StateChange::Mutation(id, None) => drop(self.mutations.remove(&id)),
+                StateChange::Outcome(id, Some(outcome)) => drop(self.outcomes.insert(id, outcome)),
+                StateChange::Outcome(id, None) => drop(self.outcomes.remove(&id)),
             }
         }
     }
@@ -104,8 +154,16 @@ impl SavedState {
     pub fn encode_log(&self) -> Vec<u8> {
         let mutations =
             self.mutations.iter().map(|(&id, mutation)| StateChange::Mutation(id, Some(mutation.clone())));
-        let changes: Vec<_> =
-            self.identity.clone().map(StateChange::Identity).into_iter().chain(mutations).collect();
+        let outcomes =
+            self.outcomes.iter().map(|(&id, outcome)| StateChange::Outcome(id, Some(outcome.clone())));
+        let changes: Vec<_> = self
+            .identity
+            .clone()
+            .map(StateChange::Identity)
+            .into_iter()
+            .chain(mutations)
+            .chain(outcomes)
+            .collect();
         [LOG_HEADER.as_bytes(), &Self::encode_line(&changes)].concat()
     }
 

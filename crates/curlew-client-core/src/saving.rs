@@ -15,7 +15,8 @@ use crate::{ClientCore, Notification, RequestId};
 
 impl ClientCore {
     /// Makes a new client save its mutations, and send those of `state` before its own. Each of those ends with a
-    /// [`Notification::Reply`] for its id. The caller must then poll [`start_save`](Self::start_save).
+    /// [`Notification::Reply`] for its id, as does each saved outcome. The caller must then poll
+    /// [`start_save`](Self::start_save).
     ///
     /// It fails if the client's subject is unknown, or is not that of `state`.
     ///
@@ -39,11 +40,25 @@ impl ClientCore {
         self.subject = restored;
         self.epoch = state.identity.as_ref().map(|identity| identity.epoch).unwrap_or_default();
         self.needs_read_barrier = true;
-        self.requests.restore_mutations(now, state.mutations);
-        if state.identity != Some(self.subject.create_identity(self.epoch)) {
+        let has_new_identity = state.identity != Some(self.subject.create_identity(self.epoch));
+        let replies =
+            state.outcomes.iter().map(|(&id, outcome)| Notification::Reply { id, reply: outcome.to_reply() });
+        self.notifications.extend(replies);
+        self.requests.restore_mutations(now, state, &self.config);
+        if has_new_identity {
             self.save_identity();
         }
         Ok(())
+    }
+
+    /// Reports that the application has read the outcome of call `id`, which then leaves the store.
+    pub fn acknowledge_outcome(&mut self, now: Duration, id: RequestId) {
+        let is_closed = self.is_closed();
+        if let Some(queue) = self.requests.get_save_queue()
+            && queue.delete_outcome(id)
+        {
+            if is_closed { queue.request_write() } else { queue.request_delayed_write(now) }
+        }
     }
 
     /// Returns changes to write atomically and durably, if any are due. Then call [`finish_save`](Self::finish_save).

@@ -38,6 +38,9 @@ pub struct NativeOptions {
     /// Where mutations are saved before their first send.
     #[uniffi(default = None)]
     pub store_directory: Option<String>,
+    /// Whether a saved mutation's outcome stays in the store until `acknowledge_outcome`.
+    #[uniffi(default = false)]
+    pub saves_outcomes: bool,
     /// The DER certificates that TLS trusts. The default is those in the system's files, which phones lack.
     #[uniffi(default = None)]
     pub trusted_certificates: Option<Vec<Vec<u8>>>,
@@ -60,7 +63,7 @@ pub enum CallKind {
     Mutation,
 }
 
-/// A mutation that an earlier client saved, and that this one sends.
+/// A mutation that an earlier client saved, and whose outcome this one reports.
 #[derive(uniffi::Record)]
 pub struct RestoredCall {
     /// The id of its `Returned` or `Failed`.
@@ -119,6 +122,7 @@ impl NativeClient {
             heartbeat_interval: options.heartbeat_ms.map(Duration::from_millis),
             max_pending_requests: options.max_pending_requests as usize,
             max_pending_bytes: options.max_pending_bytes as usize,
+            saves_outcomes: options.saves_outcomes,
             ..CoreConfig::default()
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -129,11 +133,15 @@ impl NativeClient {
         if let Some(state) = store.as_ref().map(FileStore::get_state) {
             let now = driver.now();
             driver.core_mut().restore_state(now, state.clone())?;
-            restored_calls.extend(state.mutations.iter().map(|(&id, mutation)| RestoredCall {
+            let mutations =
+                state.mutations.iter().map(|(&id, mutation)| (id, &mutation.name, &mutation.args));
+            let outcomes = state.outcomes.iter().map(|(&id, outcome)| (id, &outcome.name, &outcome.args));
+            restored_calls.extend(mutations.chain(outcomes).map(|(id, name, args)| RestoredCall {
                 id,
-                name: mutation.name.to_string(),
-                args: Value::from_payload(&mutation.args),
+                name: name.to_string(),
+                args: Value::from_payload(args),
             }));
+            restored_calls.sort_by_key(|call| call.id);
         }
         let state = Mutex::new(State { driver, saver: store.map(Saver::new), restored_calls });
         Ok(Self { state, waker: AtomicWaker::new(), needs_token, runtime: Some(runtime) })
@@ -163,6 +171,11 @@ impl NativeClient {
             core.set_call_timeout(convert_timeout(timeout_ms));
             submit(core, now, name.into(), args, RequestOptions { retry })
         })?)
+    }
+
+    /// Reports that the application has read the outcome of call `id`.
+    pub fn acknowledge_outcome(&self, id: u64) {
+        self.update_core(|core, now| core.acknowledge_outcome(now, id));
     }
 
     /// Queues a join, and returns the id of its `Joined` or `Failed`, and of its items.

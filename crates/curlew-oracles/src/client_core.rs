@@ -22,7 +22,11 @@ pub(crate) fn create_log_seeds() -> Vec<Vec<u8>> {
     let mutation = SavedMutation { name: "accept".into(), args, timeout: Duration::MAX, first_send };
     let identity =
         Some(Identity { subject: Some("ann".into()), epoch: Epoch(7), issuer: None, cluster_subject: None });
-    let state = SavedState { identity, mutations: [(1, mutation.clone())].into() };
+    let outcomes = serde_json::from_str(
+        r#"{"3": {"name": "accept", "args": "gA==", "value": "AQ==", "cursor": "e-2"}}"#,
+    )
+    .unwrap();
+    let state = SavedState { identity, mutations: [(1, mutation.clone())].into(), outcomes };
     vec![[state.encode_log(), SavedState::encode_line(&[StateChange::Mutation(2, Some(mutation))])].concat()]
 }
 

@@ -52,6 +52,7 @@ public class ClientOptions(
             hasTokenProvider = tokenProvider != null,
             subject = subject,
             storeDirectory = storeDirectory?.path,
+            savesOutcomes = true,
             trustedCertificates = if (hasTls) (trustedCertificates ?: listPlatformRoots()).map { it.encoded } else null,
             heartbeatMs = heartbeat.takeIf { it.isFinite() }?.inWholeMilliseconds?.toULong(),
             retriesOverloaded = retriesOverloaded,

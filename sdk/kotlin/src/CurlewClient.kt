@@ -5,14 +5,11 @@ package dev.curlew
 import dev.curlew.ffi.CallKind
 import dev.curlew.ffi.NativeClient
 import dev.curlew.ffi.NativeNotification
-import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.Deferred
 import kotlinx.coroutines.channels.Channel
-import kotlinx.coroutines.completeWith
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.flow.StateFlow
-import kotlinx.coroutines.flow.asStateFlow
 import kotlinx.coroutines.flow.flow
 import java.io.File
 import java.io.IOException
@@ -29,12 +26,12 @@ import kotlin.time.Duration
 public class CurlewClient(urls: List<String>, private val options: ClientOptions = ClientOptions()) : AutoCloseable {
     private val session = Session(urls.toList(), options)
 
-    public val state: StateFlow<ConnectionState> = session.state.asStateFlow()
+    public val state: StateFlow<ConnectionState> = DispatchedStateFlow(session.state)
 
     /** Why the store's last write failed, or `null`. The client repeats the write, and mutations wait for it. */
-    public val storeError: StateFlow<IOException?> = session.storeError.asStateFlow()
+    public val storeError: StateFlow<IOException?> = DispatchedStateFlow(session.storeError)
 
-    /** The mutations that the store held, in order. They run once, and before this client's own. */
+    /** The saved mutations whose outcomes no earlier client has read, in order. They run once, before this client's own. */
     public val restoredMutations: List<RestoredMutation> = session.useNative {
         takeRestoredCalls()
     }.orEmpty().map { call ->
@@ -118,7 +115,7 @@ public class CurlewClient(urls: List<String>, private val options: ClientOptions
         val newestItem = MutableStateFlow<NativeNotification?>(null)
         val id = session.submitRequest({ newestItem.value = it }) { startWatch(name, args) }
         try {
-            newestItem.collect { item ->
+            DispatchedStateFlow(newestItem).collect { item ->
                 if (item is NativeNotification.Failed) throw item.failure.toException()
                 if (item !is NativeNotification.Snapshot) return@collect
                 val result = lazy { item.value.decodeWith(call.decodeResult) }
@@ -148,15 +145,15 @@ public class CurlewClient(urls: List<String>, private val options: ClientOptions
     public suspend fun closeAndJoin() {
         close()
         session.end.await()
+        leaveClientThread()
     }
 
     private fun <Result> startCall(decodeResult: (Any?) -> Result, submit: NativeClient.() -> ULong): Deferred<Result> {
-        val outcome = CompletableDeferred<Result>()
-        fun readReply(reply: NativeNotification): Result {
-            if (reply is NativeNotification.Failed) throw reply.failure.toException()
-            return (reply as NativeNotification.Returned).value.decodeWith(decodeResult)
-        }
-        session.submitRequest({ outcome.completeWith(runCatching { readReply(it) }) }, submit)
+        var id: ULong = 0u
+        val outcome = CallOutcome(decodeResult, {
+            if (options.storeDirectory != null) session.useNative { acknowledgeOutcome(id) }
+        })
+        id = session.submitRequest(outcome::handleReply, submit)
         return outcome
     }
 
@@ -176,10 +173,12 @@ public class CurlewClient(urls: List<String>, private val options: ClientOptions
         items.invokeOnClose { session.cancelRequest(id, NativeClient::leaveRooms) }
         try {
             for (item in items) {
+                leaveClientThread()
                 emit(convertRoomItem(item, rooms, decodeResult))
                 if (item is NativeNotification.Removed) addresses.remove(item.room)
                 if (addresses.isEmpty()) break
             }
+            leaveClientThread()
             val message = "the subscription has maxBufferedItems (${options.maxBufferedItems}) unread items"
             for (address in addresses) emit(RoomItem.Removal(address, CurlewException("overloaded", message)))
         } finally {

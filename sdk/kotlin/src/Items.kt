@@ -52,7 +52,7 @@ public class WatchSnapshot<out Result> internal constructor(
     public val result: Result get() = if (error == null) lazyResult.value else throw error
 }
 
-/** A mutation that an earlier client saved, and that this one sends. [outcome] has its result or its [CurlewException]. */
+/** A mutation that an earlier client saved, and whose [outcome] nobody has read. That is its result or its [CurlewException]. */
 public class RestoredMutation internal constructor(
     public val name: String,
     public val args: Map<*, *>,

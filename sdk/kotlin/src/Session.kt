@@ -14,9 +14,8 @@ import kotlinx.coroutines.ensureActive
 import kotlinx.coroutines.flow.MutableStateFlow
 import kotlinx.coroutines.launch
 import java.io.IOException
-import kotlin.concurrent.thread
 
-/** It runs on the session's thread, so it must not wait. */
+/** It runs on the session's thread, so it must neither wait nor call the application's code. */
 internal typealias Receiver = (NativeNotification) -> Unit
 
 internal class Session(private val urls: List<String>, private val options: ClientOptions) {
@@ -35,7 +34,7 @@ internal class Session(private val urls: List<String>, private val options: Clie
 
     fun startThread() {
         val native = checkNotNull(native)
-        thread(name = "curlew-client", isDaemon = true) {
+        ClientThread {
             try {
                 do {
                     val notifications = native.waitForNotifications()
@@ -45,12 +44,12 @@ internal class Session(private val urls: List<String>, private val options: Clie
                 failRequests("the client's thread failed: $error")
                 throw error
             } finally {
-                tokenFetch?.cancel()
+                cancelTokenFetch()
                 synchronized(lock) { this.native = null }
                 native.destroy()
                 end.complete(Unit)
             }
-        }
+        }.start()
     }
 
     /** Ends everything that would otherwise wait forever, as after an `OutOfMemoryError`. */
@@ -79,6 +78,7 @@ internal class Session(private val urls: List<String>, private val options: Clie
         val isRequested = useNative { requestSave()?.also { saves[it] = save } } != null
         if (!isRequested) end.await()
         val error = if (isRequested) save.await() else storeError.value?.message
+        leaveClientThread()
         if (error != null) throw IOException(error)
     }
 
@@ -118,9 +118,14 @@ internal class Session(private val urls: List<String>, private val options: Clie
         }
     }
 
+    /** A cancellation runs the provider's handlers. */
+    private fun cancelTokenFetch() {
+        tokenFetch?.let { job -> applicationExecutor.execute { job.cancel() } }
+    }
+
     private fun startTokenFetch() {
         val fetchToken = checkNotNull(options.tokenProvider)
-        tokenFetch?.cancel()
+        cancelTokenFetch()
         tokenFetch = CoroutineScope(Dispatchers.IO).launch {
             val token = runCatching { checkIdentifier("the token", fetchToken()) }
             // Unless this job is cancelled, a `CancellationException` is that of something that the provider awaits.

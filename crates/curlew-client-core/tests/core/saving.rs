@@ -212,3 +212,48 @@ fn a_finished_mutations_deletion_shares_the_next_write_or_follows_after_100_ms()
     save_changes(&mut harness, &mut state);
     assert!(state.mutations.is_empty());
 }
+
+fn restore_outcomes(state: &SavedState, max_pending_requests: usize) -> Harness {
+    let config = CoreConfig { saves_outcomes: true, max_pending_requests, ..CoreConfig::default() };
+    let mut harness = Harness::new(ClientCore::new(config, ENDPOINT_COUNT, None, 1));
+    harness.core.restore_state(harness.now, SavedState::decode_log(&state.encode_log()).unwrap()).unwrap();
+    harness.reconnect(create_welcome(EPOCH, None));
+    harness
+}
+
+#[test]
+fn an_outcome_is_reported_to_each_client_until_it_is_acknowledged() {
+    let mut state = SavedState::default();
+    let mut first = restore_outcomes(&state, 10);
+    let ids = [(); 3].map(|()| first.start_mutation());
+    save_changes(&mut first, &mut state);
+    first.deliver_frame(create_reply(ids[0], None, Some(5)));
+    first.deliver_frame(create_reply(ids[1], None, Some(6)));
+    first.core.acknowledge_outcome(first.now, ids[1]);
+    first.shed_request(ids[2], 60_000);
+    first.core.start_save().unwrap();
+    first.core.finish_save(first.now, false);
+    first.advance_time(100);
+    save_changes(&mut first, &mut state);
+
+    let mut second = restore_outcomes(&state, 10);
+    assert_eq!(second.take_log(), ["1: ok", "3: overloaded NotExecuted"]);
+    assert_eq!((second.take_mutations(), second.start_query()), (vec![], 4));
+    second.core.acknowledge_outcome(second.now, ids[0]);
+    second.advance_time(100);
+    save_changes(&mut second, &mut state);
+    assert_eq!(restore_outcomes(&state, 10).take_log(), ["3: overloaded NotExecuted"]);
+}
+
+#[test]
+fn unread_outcomes_are_bounded_and_hold_none_on_the_cluster() {
+    let mut state = SavedState::default();
+    let mut harness = restore_outcomes(&state, 2);
+    for _ in 0..5 {
+        let id = harness.start_mutation();
+        save_changes(&mut harness, &mut state);
+        assert_eq!(harness.take_mutations(), [[id, 0, id]]);
+        harness.deliver_frame(create_reply(id, None, Some(id)));
+    }
+    assert_eq!(state.outcomes.into_keys().collect::<Vec<_>>(), [3, 4]);
+}

@@ -24,16 +24,19 @@ import dev.curlew.RoomItem
 import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
+import kotlinx.coroutines.awaitAll
 import kotlinx.coroutines.coroutineScope
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.onEach
 import kotlinx.coroutines.flow.produceIn
 import kotlinx.coroutines.flow.toList
+import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
 import java.io.File
 import java.io.IOException
 import java.security.cert.CertificateFactory
 import java.security.cert.X509Certificate
+import java.util.concurrent.ConcurrentHashMap
 
 private val OFFLINE_URLS = listOf("http://127.0.0.1:0")
 
@@ -143,6 +146,49 @@ private suspend fun checkStore(urls: List<String>, directory: File) {
     CurlewClient(urls, options).closeAndJoin()
 }
 
+private suspend fun checkUnreadOutcomes(urls: List<String>, directory: File) {
+    val options = ClientOptions(storeDirectory = directory)
+    val first = CurlewClient(urls, options)
+    val calls = listOf(putItem("unread", 1), MutationCall("missing"), putItem("read", 2))
+    val outcomes = calls.map { first.mutateAsync(it) }
+    outcomes.forEach { it.join() }
+    awaitAll(outcomes.last())
+    first.closeAndJoin()
+    CurlewClient(OFFLINE_URLS, options).closeAndJoin()
+    val second = CurlewClient(OFFLINE_URLS, options)
+    checkEqual(second.restoredMutations.map { it.name }, listOf("putItem", "missing"))
+    checkEqual((second.restoredMutations[0].outcome.await() as Map<*, *>)["code"], 1L)
+    val error = checkThrows<CurlewException> { second.restoredMutations[1].outcome.await() }
+    checkEqual(error.outcome, ErrorOutcome.NOT_EXECUTED)
+    second.closeAndJoin()
+    CurlewClient(urls, options).apply { checkEqual(restoredMutations.size, 0) }.closeAndJoin()
+}
+
+/** `Dispatchers.Unconfined` continues on the thread that ends a wait, as a caller without a dispatcher does. */
+private suspend fun checkCallerThreads(urls: List<String>, directory: File) = withContext(Dispatchers.Unconfined) {
+    val threadNames = ConcurrentHashMap<String, String>()
+    fun recordThread(step: String) {
+        threadNames.merge(step, Thread.currentThread().name, String::plus)
+    }
+    val client = CurlewClient(urls, ClientOptions(storeDirectory = directory))
+    client.state.onEach { recordThread("state") }.first { it is ConnectionState.Connected }
+    client.query(QueryCall("list", emptyMap()) { recordThread("decodeResult") })
+    recordThread("query")
+    runCatching { client.mutate(MutationCall("missing")) }
+    recordThread("mutate")
+    val outcome = client.mutateAsync(putItem("thread", 1))
+    outcome.invokeOnCompletion { recordThread("invokeOnCompletion") }
+    client.awaitSaved()
+    recordThread("awaitSaved")
+    awaitAll(outcome)
+    recordThread("awaitAll")
+    client.watch(list()).onEach { recordThread("watch") }.first()
+    client.join(shelf(true)).onEach { recordThread("join") }.first()
+    client.closeAndJoin()
+    recordThread("closeAndJoin")
+    checkEqual(threadNames.filterValues { "curlew-client" in it }.keys, emptySet<String>())
+}
+
 private suspend fun checkTls(urls: List<String>, certificateFile: File) {
     val certificate = certificateFile.inputStream().use(CertificateFactory.getInstance("X.509")::generateCertificate)
     val options = ClientOptions(trustedCertificates = listOf(certificate as X509Certificate))
@@ -161,5 +207,7 @@ suspend fun main(arguments: Array<String>) = withTimeout(90_000) {
     checkSlowCollector(urls)
     checkCancelledProvider()
     checkStore(urls, File(arguments[1]))
+    checkCallerThreads(urls, File(arguments[1], "threads"))
+    checkUnreadOutcomes(urls, File(arguments[1], "outcomes"))
     checkTls(listOf(arguments[2]), File(arguments[3]))
 }
