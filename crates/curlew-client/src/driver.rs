@@ -62,8 +62,10 @@ enum Transport {
 }
 
 impl Transport {
-    fn connect(endpoints: &Endpoints, endpoint_index: usize) -> Self {
-        Self::Connecting(Socket::connect(endpoints.clone(), endpoint_index).boxed())
+    fn connect(endpoints: &Endpoints, attempt_counts: &mut [usize], endpoint_index: usize) -> Self {
+        let attempt_index = attempt_counts[endpoint_index];
+        attempt_counts[endpoint_index] += 1;
+        Self::Connecting(Socket::connect(endpoints.clone(), endpoint_index, attempt_index).boxed())
     }
 
     /// Returns the next frame, or `None` when the socket has opened.
@@ -83,6 +85,8 @@ impl Transport {
 pub struct Driver {
     core: ClientCore,
     endpoints: Endpoints,
+    /// The connections that were started to each endpoint.
+    attempt_counts: Box<[usize]>,
     token_source: TokenSource,
     token_future: Option<TokenFuture>,
     transport: Transport,
@@ -105,6 +109,7 @@ impl Driver {
         Self {
             core,
             endpoints,
+            attempt_counts: vec![0; endpoint_count].into(),
             token_source,
             token_future: None,
             transport: Transport::Absent,
@@ -178,7 +183,8 @@ impl Driver {
         while let Some(command) = self.core.poll_command() {
             match (command, &mut self.transport) {
                 (Command::Connect { endpoint_index }, transport) => {
-                    *transport = Transport::connect(&self.endpoints, endpoint_index);
+                    *transport =
+                        Transport::connect(&self.endpoints, &mut self.attempt_counts, endpoint_index);
                 }
                 (Command::Send(frame), Transport::Open(socket)) => {
                     if let ClientFrame::Query { id, .. } | ClientFrame::Mutate { id, .. } = frame {
@@ -191,7 +197,11 @@ impl Driver {
                 (Command::Send(_), _) => {}
                 (Command::Close, transport) => *transport = Transport::Absent,
                 (Command::ConnectStandby { endpoint_index }, _) => {
-                    self.standby = Some(Box::new(Transport::connect(&self.endpoints, endpoint_index)));
+                    self.standby = Some(Box::new(Transport::connect(
+                        &self.endpoints,
+                        &mut self.attempt_counts,
+                        endpoint_index,
+                    )));
                 }
                 (Command::SendStandby(frame), _) => {
                     if let Some(Transport::Open(socket)) = self.standby.as_deref_mut()

@@ -13,6 +13,7 @@ mod endpoint;
 #[cfg(feature = "http")]
 mod http;
 mod socket;
+mod tcp;
 mod watch;
 
 pub use client::{Client, ClientOptions, Subscription};

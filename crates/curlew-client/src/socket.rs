@@ -16,6 +16,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::endpoint::{Endpoints, is_tls};
+use crate::tcp::connect_to_host;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -50,7 +51,11 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub(crate) async fn connect(endpoints: Endpoints, index: usize) -> Result<Self, SocketError> {
+    pub(crate) async fn connect(
+        endpoints: Endpoints,
+        index: usize,
+        attempt_index: usize,
+    ) -> Result<Self, SocketError> {
         let mut url = endpoints.build_url(index, &["v1", "ws"]);
         let host = url.host_str().expect("an HTTP URL has a host").trim_matches(['[', ']']);
         let port = url.port_or_known_default().expect("HTTP has a default port");
@@ -60,7 +65,7 @@ impl Socket {
                 socket.bind((source_address, 0).into())?;
                 socket.connect((address, port).into()).await?
             }
-            None => TcpStream::connect((host, port)).await?,
+            None => connect_to_host(host, port, attempt_index).await?,
         };
         tcp_stream.set_nodelay(true)?;
         let (stream, scheme) = if is_tls(&url) {

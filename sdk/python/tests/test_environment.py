@@ -1,6 +1,7 @@
-"""What the client takes from its process: the TLS settings, randomness after a fork, and the task factory."""
+"""What the client takes from its process: TLS settings, the resolver, randomness after a fork, and the task factory."""
 
 import asyncio
+import socket
 import ssl
 import subprocess
 import types
@@ -11,10 +12,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from scripted_node import connect_client
-from websockets.asyncio.server import serve
+from scripted_node import ScriptedNode, connect_client
+from websockets.asyncio.server import ServerConnection, serve
 
-from curlew import Client, ConnectionState, Reconnecting
+from curlew import Client, Connected, ConnectionState, Reconnecting
 
 
 def test_tls_trusts_a_private_certificate_only_through_the_ssl_option(tmp_path: Path) -> None:
@@ -76,12 +77,12 @@ def start_task_eagerly(loop: asyncio.AbstractEventLoop, coroutine: Any, **option
 
 
 def test_an_eager_task_reports_a_connection_that_fails_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def refuse_connection(*_arguments: object, **_options: object) -> None:
+    def refuse_connection(*_arguments: object, **_options: object) -> None:
         raise OSError("no route")
 
     async def run_test() -> None:
         loop = asyncio.get_running_loop()
-        monkeypatch.setattr(loop, "create_connection", refuse_connection)
+        monkeypatch.setattr(socket, "getaddrinfo", refuse_connection)
         loop.set_task_factory(getattr(asyncio, "eager_task_factory", start_task_eagerly))
         errors: list[object] = []
         loop.set_exception_handler(lambda _loop, context: errors.append(context))
@@ -96,3 +97,35 @@ def test_an_eager_task_reports_a_connection_that_fails_at_once(monkeypatch: pyte
         assert errors == []
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_accepting", [False, True])
+def test_a_silent_first_address_is_left_for_the_next(monkeypatch: pytest.MonkeyPatch, is_accepting: bool) -> None:
+    async def welcome_client(connection: ServerConnection) -> None:
+        await ScriptedNode(connection).send_frame("welcome", name="n2", epoch="e", timeMs=0, heartbeatMs=60_000)
+        await connection.wait_closed()
+
+    async def run_test(frozen_address: tuple[str, int]) -> None:
+        loop = asyncio.get_running_loop()
+        connect_socket = loop.sock_connect
+
+        async def drop_packets(tcp_socket: socket.socket, address: tuple[str, int]) -> None:
+            is_dropped = address == frozen_address and not is_accepting
+            await (loop.create_future() if is_dropped else connect_socket(tcp_socket, address))
+
+        async with asyncio.timeout(30), serve(welcome_client, "127.0.0.1", 0) as server:
+
+            async def resolve_host(*_arguments: object, **_options: object) -> list[object]:
+                addresses = [frozen_address, next(iter(server.sockets)).getsockname()]
+                return [(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_TCP, "", address) for address in addresses]
+
+            monkeypatch.setattr(loop, "getaddrinfo", resolve_host)
+            monkeypatch.setattr(loop, "sock_connect", drop_packets)
+            states: asyncio.Queue[ConnectionState] = asyncio.Queue()
+            async with Client(["http://localhost:1"]) as client:
+                client.on_state_change(states.put_nowait)
+                while not isinstance(await states.get(), Connected):
+                    pass
+
+    with socket.create_server(("127.0.0.1", 0)) as frozen_listener:
+        asyncio.run(run_test(frozen_listener.getsockname()))

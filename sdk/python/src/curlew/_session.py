@@ -60,6 +60,7 @@ class Session:
         self._timer: asyncio.TimerHandle | None = None
         self._token_task: asyncio.Task[None] | None = None
         self._sockets: dict[int, Socket] = {}
+        self._attempt_counts = [0] * len(options.endpoints)
         # Each pending request's future, and the rooms of a join.
         self._requests: dict[int, tuple[asyncio.Future[Any], list[str]]] = {}
         self._subscribers: dict[int, Subscriber] = {}
@@ -146,7 +147,9 @@ class Session:
             self._flush_outputs()
 
         endpoint = self._options.endpoints[endpoint_index]
-        self._sockets[socket_id] = Socket(endpoint, self._options.ssl, handle_data, handle_failure)
+        attempt_index = self._attempt_counts[endpoint_index]
+        self._attempt_counts[endpoint_index] += 1
+        self._sockets[socket_id] = Socket(endpoint, attempt_index, self._options.ssl, handle_data, handle_failure)
 
     def _start_token_fetch(self) -> None:
         if self._token_task is not None:

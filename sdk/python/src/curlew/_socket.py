@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from typing import cast
 from urllib.parse import quote, urlsplit
 
+from ._tcp import connect_to_host
+
 
 @dataclass(frozen=True)
 class Endpoint:
@@ -34,6 +36,7 @@ class Socket(asyncio.Protocol):
     def __init__(
         self,
         endpoint: Endpoint,
+        attempt_index: int,
         ssl_context: ssl.SSLContext | None,
         on_data: Callable[[bytes], None],
         on_failure: Callable[[str], None],
@@ -42,7 +45,7 @@ class Socket(asyncio.Protocol):
         self._on_failure = on_failure
         self._transport: asyncio.Transport | None = None
         self._early_output = b""
-        self._task = asyncio.create_task(self._open_connection(endpoint, ssl_context))
+        self._task = asyncio.create_task(self._open_connection(endpoint, attempt_index, ssl_context))
 
     def send_bytes(self, data: bytes) -> None:
         if self._transport is None:
@@ -69,11 +72,16 @@ class Socket(asyncio.Protocol):
     def connection_lost(self, error: Exception | None) -> None:
         self._on_failure("the node closed the connection" if error is None else f"the connection failed: {error!r}")
 
-    async def _open_connection(self, endpoint: Endpoint, ssl_context: ssl.SSLContext | None) -> None:
+    async def _open_connection(
+        self, endpoint: Endpoint, attempt_index: int, ssl_context: ssl.SSLContext | None
+    ) -> None:
         # An eager task would otherwise report a failure before the constructor has returned.
         await asyncio.sleep(0)
         tls = (ssl_context or True) if endpoint.has_tls else None
         try:
-            await asyncio.get_running_loop().create_connection(lambda: self, endpoint.host, endpoint.port, ssl=tls)
+            tcp_socket = await connect_to_host(endpoint.host, endpoint.port, attempt_index)
+            await asyncio.get_running_loop().create_connection(
+                lambda: self, sock=tcp_socket, ssl=tls, server_hostname=endpoint.host if tls else None
+            )
         except Exception as error:
             self.connection_lost(error)
