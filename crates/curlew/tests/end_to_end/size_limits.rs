@@ -168,22 +168,29 @@ fn check_peak_memory(cluster: &LocalCluster, max_mib: u64) {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_node_that_is_too_small_for_the_copies_of_a_top_level_stays_within_its_memory() {
-    let (mut cluster, _) = start_cluster_with_arguments(1, &["--memory-limit=8GiB"]);
-    deploy_source(&cluster, &format!("{} buffer.fill(1);", create_source_with_buffer(60)), &[]).unwrap();
-    let arguments = ["--memory-limit=768MiB", "--query-threads=8", "--speculation-threads=16"];
+    let (mut cluster, _) = start_cluster_with_arguments(1, &["--memory-limit=16GiB"]);
+    let source = "const buffer = new Uint8Array(100 << 20).fill(1);
+        export const getByte = query({ access, args: { id: t.int() }, handler: (_, { id }) => buffer[id] });";
+    deploy_source(&cluster, &format!("{SOURCE}{source}"), &[]).unwrap();
+    let arguments = ["--memory-limit=768MiB", "--query-threads=8", "--speculation-threads=8"];
     cluster.nodes_mut()[0].extra_arguments = arguments.iter().map(Into::into).collect();
     cluster.nodes_mut()[0].restart().unwrap();
+    // The speculation workers load the application by themselves.
+    let has_warning =
+        || std::fs::read_to_string(cluster.nodes()[0].log_file()).unwrap().contains("top level do not fit");
+    wait_until("a copy has exceeded the budget", || {
+        check_peak_memory(&cluster, 768);
+        has_warning()
+    });
     cluster.wait_until_ready().unwrap();
     std::thread::scope(|scope| {
         for id in 0..8 {
             let caller = create_caller(&cluster, &format!("user{id}"), "user");
             scope.spawn(move || {
                 caller.call("put", json!({ "id": id, "length": 1 }));
-                for _ in 0..3 {
-                    wait_until("a query has succeeded", || {
-                        caller.send("getSize", json!({})).body["result"] == 60 << 20
-                    });
-                }
+                wait_until("a query has succeeded", || {
+                    caller.send("getByte", json!({ "id": id })).body["result"] == 1
+                });
             });
         }
     });
