@@ -256,9 +256,8 @@ fn responses_stay_within_the_reserve_of_the_size_limit_and_requests_resume_with_
         wait_until("the limit is set", || read_state_bytes(&cluster, "data_limit") == 2e6);
         let admin = create_caller(&cluster, "admin", "admin");
         admin.call("schedule", json!({ "url": origin.url, "name": name, "count": REQUEST_COUNT }));
-        let answer_requests = || {
-            std::iter::from_fn(|| origin.poll_request()).map(|request| request.respond(200, &body)).count()
-        };
+        let answer_requests =
+            || Vec::from_iter(std::iter::from_fn(|| Some(origin.poll_request()?.respond(200, &body)))).len();
         let mut answered_count = 0;
         wait_until("the reserve is used up", || {
             answered_count += answer_requests();
