@@ -35,7 +35,9 @@ export function getHealth() {
 }
 
 /** @param {Status} status */
-function describeUnreadyStatus({ name, detail, members }) {
+function describeUnreadyStatus({ name, role, detail, members }) {
+  if (role === "gateway")
+    return `${name} reaches no ready node: the majority is lost, or cut off from it. Its report: ${detail ?? "not ready"}.`;
   const silentNames = members.filter(({ role }) => role === null).map((member) => member.name);
   const advice = silentNames.length > 0 ? ` First start or reconnect ${silentNames.join(", ")}.` : "";
   return `${name} answers no calls.${advice} Its report: ${detail ?? "not ready"}.`;

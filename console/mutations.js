@@ -194,7 +194,11 @@ function showCalls() {
     .map((call) => createUnresolvedItem(call, fieldset));
   if (isTokenAccepted && lastResolved && isOwnCall(lastResolved.call)) {
     const { call, answer } = lastResolved;
-    const text = answer.error?.message ?? `It ${call.isQuery ? "ran" : "committed"} at seq ${answer.seq}.`;
+    const successText =
+      call.name === "$retryTask"
+        ? `An attempt was scheduled at seq ${answer.seq}. Load the tasks again to see whether it failed.`
+        : `It ${call.isQuery ? "ran" : "committed"} at seq ${answer.seq}.`;
+    const text = answer.error?.message ?? successText;
     const item = createCallItem(call, createOutcomeBadge(answer), text);
     if ((answer.result ?? null) !== null)
       item.append(createElement("div", { className: "call-result" }, "Result:", createValue(answer.result)));

@@ -42,6 +42,9 @@ function computeErrorRate(interval, name, filter) {
 }
 
 // The charts outlive the view, so that they keep their points while another view is shown.
+const trafficChart = new Chart("Sent to clients per second", formatBytes, [
+  createRateSeries("bytes", "curlew_sent_bytes_total"),
+]);
 const charts = [
   new Chart("Cluster: records per second", formatRate, [createRateSeries("committed", "curlew_applied_seq")]),
   new Chart("Calls per second", formatRate, [
@@ -49,9 +52,7 @@ const charts = [
     createRateSeries("mutations", "curlew_call_duration_seconds_count", { kind: "mutation" }),
     { label: "errors", compute: (interval) => computeErrorRate(interval, "curlew_calls_total") },
   ]),
-  new Chart("Sent to clients per second", formatBytes, [
-    createRateSeries("bytes", "curlew_sent_bytes_total"),
-  ]),
+  trafficChart,
   new Chart(
     "Call latency",
     formatDuration,
@@ -206,7 +207,13 @@ export async function showOverview(view, signal) {
     // A gateway without a ready node only remembers the members.
     const isCurrent = status.ready || status.role !== "gateway";
     members.replaceChildren(isCurrent ? createMemberTable(status, scrape) : createUnknownMemberTable(status));
-    procedures.replaceChildren(createProcedureTable(new Interval(scrapes[0] ?? scrape, scrape)));
+    const isGateway = status.role === "gateway";
+    for (const chart of charts) chart.element.hidden = isGateway && chart !== trafficChart;
+    procedures.replaceChildren(
+      isGateway
+        ? createHint("A standalone gateway does not measure calls. Open the console of a member.")
+        : createProcedureTable(new Interval(scrapes[0] ?? scrape, scrape)),
+    );
     hint.textContent = `Calls, stages and connections are those of ${status.name}. Only the leader has the stages queue, execute and replicate. Members report ten times a second, so a lag of 100 ms of records is normal.`;
   };
   let shownPollNumber = 0;

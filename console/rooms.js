@@ -189,8 +189,8 @@ export async function showRooms(view, signal) {
     if (addresses.length === 0) throw new Error("Enter at least one room address.");
     tail.abort();
     const current = new AbortController();
-    [tail, unrendered] = [current, []];
-    body.replaceChildren();
+    tail = current;
+    let hasOldEvents = true;
     joinedList.replaceChildren();
     /** @type {string[]} */
     const leftRooms = [];
@@ -204,6 +204,11 @@ export async function showRooms(view, signal) {
     await followRooms(addresses, AbortSignal.any([signal, current.signal]), (frame) => {
       isJoined = frame !== null && (isJoined || frame.joined !== undefined);
       if (frame === null) return tail === current && showNotLive("reconnecting");
+      // The previous tail's events stay if the cluster refuses these addresses.
+      if (hasOldEvents && frame.joined) {
+        [hasOldEvents, unrendered] = [false, []];
+        body.replaceChildren();
+      }
       unrendered.push(...listRowBuilders(frame));
       unrendered.splice(0, unrendered.length - MAX_ROW_COUNT);
       if (frame.left) leftRooms.push(frame.left.room);

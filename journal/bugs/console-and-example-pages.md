@@ -9,6 +9,10 @@
 | "Calls per second" fell to 0 after a failover. | It is one process's figure. Each such chart names its process. |
 | "Cancel the task cron:21?", and "No failed tasks." under a filter | The question names the task and the consequence, and the text names the filter. |
 | A key that starts with `""` could not be looked up, and old rows stayed under a new order. | An empty input meant "not given". Before a filled one it is now `""`, and a refused filter clears the rows. |
+| A standalone gateway showed 0 calls, and did not name a lost majority. | Only nodes have those metrics. Its overview says so, and hides their charts. |
+| Retry said "It committed", although the task failed again. | It says that an attempt was scheduled. The list still needs a reload to show the failure. |
+| A mistyped room removed a tail's events. | They were cleared before the join. They stay until a join succeeds, although that tail stops. |
+| A click or the focus was lost when another user added a row. | Every row was replaced. An unchanged one stays. |
 | A deadline tomorrow read as past. | The time has its date unless that is today. |
 | A title with U+202E reversed its row, and 101 emoji were "over 200 characters". | Users' text is in `bdi`, and the limit counts code points. |
 | "Not live: connecting" for good when IndexedDB failed | The top-level `await` threw. The page names the error. |

@@ -156,6 +156,7 @@ function isolateText(text: string): HTMLElement {
 
 function renderBooking({ id, title, organizer, startMs, endMs, isCheckedIn }: BookingsRow): HTMLElement {
   const item = document.createElement("li");
+  item.dataset.id = String(id);
   const interval = formatInterval(startMs, endMs);
   item.append(`${interval}: `, isolateText(title), " (", isolateText(organizer), ")");
   if (organizer !== subject) return item;
@@ -174,9 +175,20 @@ function renderBooking({ id, title, organizer, startMs, endMs, isCheckedIn }: Bo
   return item;
 }
 
+/** Keeps each item that is unchanged, so that it keeps the focus and a click in progress. */
+function showItems(list: HTMLElement, items: HTMLElement[]): void {
+  const oldItems = Array.from(list.childNodes);
+  for (const [index, item] of items.entries()) {
+    const oldItem = oldItems[index];
+    if (oldItem === undefined) list.append(item);
+    else if (!oldItem.isEqualNode(item)) oldItem.replaceWith(item);
+  }
+  for (const oldItem of oldItems.slice(items.length)) oldItem.remove();
+}
+
 function renderBookings(): void {
   if (shownBookings === undefined) bookingList.textContent = "This meeting room's schedule has not loaded.";
-  else bookingList.replaceChildren(...shownBookings.map(renderBooking));
+  else showItems(bookingList, shownBookings.map(renderBooking));
 }
 
 function showBookings(bookings: readonly BookingsRow[] | undefined): void {

@@ -72,6 +72,7 @@ function renderTodo({ id, title, author, done }: TodosRow): HTMLElement {
     renderTodos();
   };
   const item = document.createElement("li");
+  item.dataset.id = String(id);
   const progress = document.createElement("span");
   progress.className = isPending ? "pending" : "pending done";
   progress.textContent = " Saving, not confirmed yet…";
@@ -81,9 +82,20 @@ function renderTodo({ id, title, author, done }: TodosRow): HTMLElement {
   return item;
 }
 
+/** Keeps each item that is unchanged, so that it keeps the focus and a click in progress. */
+function showItems(list: HTMLElement, items: HTMLElement[]): void {
+  const oldItems = Array.from(list.childNodes);
+  for (const [index, item] of items.entries()) {
+    const oldItem = oldItems[index];
+    if (oldItem === undefined) list.append(item);
+    else if (!oldItem.isEqualNode(item)) oldItem.replaceWith(item);
+  }
+  for (const oldItem of oldItems.slice(items.length)) oldItem.remove();
+}
+
 function renderTodos(): void {
   const { result = [] } = todos.getSnapshot();
-  document.querySelector("ul")?.replaceChildren(...result.map(renderTodo));
+  showItems(document.querySelector("ul") as HTMLElement, result.map(renderTodo));
 }
 
 const todos = new LiveQuery(client, listTodos({ list: LIST_NAME }));

@@ -473,8 +473,8 @@ test("a key lookup takes an empty string before a filled field, and a refused on
   expect(await page.locator("tbody tr").count()).toBe(0);
 });
 
-test("known issue: a standalone gateway's overview does not claim that it answered no call", async () => {
-  const { page, urls, token } = await openView("Overview");
+test("a standalone gateway's overview shows no figure that it lacks, and names a lost majority", async () => {
+  const { page, urls, token, cluster } = await openView("Overview");
   const headers = { authorization: `Bearer ${token}` };
   const { members } = await (await fetch(`${urls[0]}/v1/status`, { headers })).json();
   const secretFile = join(await writeApplication(1), "secret");
@@ -486,11 +486,11 @@ test("known issue: a standalone gateway's overview does not claim that it answer
   const url = `http://${await gateway.waitForNotice(/listening for clients address=(\S+)/)}`;
   await page.goto(`${url}/console/#token=${token}`);
   await pollTexts(page, "#members .badge").toEqual(["ready"]);
-  // A scrape is requested a second after the one before it, and its figures cover the call.
-  await runCurlew("call", "countNotes", `--url=${url}`, `--token=${token}`);
-  for (let index = 0; index < 3; index++) await page.waitForResponse("**/metrics");
-  const text = await page.locator("#procedure-rates").innerText();
-  expectKnownIssue(() => expect(text).not.toBe("No call was answered here."));
+  expect(await page.locator("#procedure-rates").innerText()).toContain("does not measure calls");
+  expect(await page.locator("canvas:visible").count()).toBe(1);
+  await cluster.runWithFrozenNodes(["n1"], () =>
+    pollTexts(page, "#staleness").toEqual([expect.stringContaining("the majority is lost")]),
+  );
 });
 
 test("known issue: a query without a majority is not listed as a possible commit", async () => {
@@ -505,13 +505,13 @@ test("known issue: a query without a majority is not listed as a possible commit
   expectKnownIssue(() => expect(texts.join()).not.toContain("may have committed"));
 });
 
-test("known issue: Retry says that it only scheduled an attempt", async () => {
+test("Retry says that it only scheduled an attempt", async () => {
   const { page, firstError, waitForNewError } = await openFailedTask();
   await page.getByRole("button", { name: "Retry" }).click();
   await waitForNewError(firstError);
   await pollTexts(page, "#calls .badge").toEqual(["ok"]);
   const text = await page.locator("#calls li").innerText();
-  expectKnownIssue(() => expect(text).toContain("scheduled"));
+  expect(text).toContain("scheduled");
 });
 
 test("known issue: a recurring task that has used all its attempts is listed as failed", async () => {
@@ -526,7 +526,7 @@ test("known issue: a recurring task that has used all its attempts is listed as 
   expectKnownIssue(() => expect(rowCount).toBe(1));
 });
 
-test("known issue: a refused address leaves the running tail and its events", async () => {
+test("a refused address leaves the events of the previous tail", async () => {
   const { page, callProcedure } = await openView("Rooms");
   await tailRooms(page, ["chat:a"]);
   await callProcedure("say", { key: "a", value: 1 });
@@ -534,6 +534,7 @@ test("known issue: a refused address leaves the running tail and its events", as
   await page.getByLabel("Rooms").fill("chat:a\nlobbby");
   await page.getByRole("button", { name: "Listen" }).click();
   await pollTexts(page, "#notice").toEqual([expect.stringContaining("lobbby")]);
-  const rowCount = await page.locator("#events tr").count();
-  expectKnownIssue(() => expect(rowCount).toBe(1));
+  expect(await page.locator("#events tr").count()).toBe(1);
+  await tailRooms(page, ["lobby"]);
+  expect(await page.locator("#events tr").count()).toBe(0);
 });

@@ -300,7 +300,7 @@ test("known issue: a reload shows the meeting room of an unconfirmed booking", a
   expectKnownIssue(() => expect(roomCode).toBe("B1"));
 });
 
-test("known issue: a row's control keeps the focus while another user adds a row", async () => {
+test("a row's control keeps the focus while another user adds a row", async () => {
   const { openPage } = await startBookingExample();
   const [annPage, bobPage] = [await openPage("ann"), await openPage("bob")];
   for (const page of [annPage, bobPage]) await page.getByLabel("Meeting room").selectOption("B1");
@@ -309,5 +309,5 @@ test("known issue: a row's control keeps the focus while another user adds a row
   await submitBooking(bobPage, "Review", "2099-01-02T09:00");
   await pollTexts(annPage, "li").toHaveLength(2);
   const tagName = await annPage.evaluate(() => document.activeElement?.tagName);
-  expectKnownIssue(() => expect(tagName).toBe("BUTTON"));
+  expect(tagName).toBe("BUTTON");
 });
