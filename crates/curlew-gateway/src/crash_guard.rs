@@ -6,7 +6,6 @@
 use std::future::poll_fn;
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
-use std::sync::Arc;
 
 use curlew_types::{CallError, SystemCode};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -22,10 +21,10 @@ pub trait CrashRegistry: Send + Sync {
 
 /// Handles inputs under their ids. The default, of a gateway outside a node, computes none.
 #[derive(Clone, Default)]
-pub struct CrashGuard(Option<Arc<dyn CrashRegistry>>);
+pub struct CrashGuard(Option<&'static dyn CrashRegistry>);
 
 /// The registry and the id of an input that is not blamed, if it has an id.
-pub(crate) struct AdmittedInput(Option<(Arc<dyn CrashRegistry>, u64)>);
+pub(crate) struct AdmittedInput(Option<(&'static dyn CrashRegistry, u64)>);
 
 /// Unlike xxh3's own hasher, it has no buffers to initialize for each frame.
 struct InputHasher(u64);
@@ -41,14 +40,14 @@ impl Hasher for InputHasher {
 }
 
 impl CrashGuard {
-    /// Creates the guard of a node's gateway.
-    pub fn new(registry: Arc<dyn CrashRegistry>) -> Self {
+    /// Creates the guard of a node's gateway. `registry` is static, so that the shards share no reference count.
+    pub fn new(registry: &'static dyn CrashRegistry) -> Self {
         Self(Some(registry))
     }
 
     /// Fails if a node has crashed in the input with `content`. An input without content has no id.
     pub(crate) fn admit_input(&self, content: Option<impl Hash>) -> Result<AdmittedInput, CallError> {
-        let (Some(registry), Some(content)) = (&self.0, content) else { return Ok(AdmittedInput(None)) };
+        let (Some(registry), Some(content)) = (self.0, content) else { return Ok(AdmittedInput(None)) };
         let mut hasher = InputHasher(0);
         content.hash(&mut hasher);
         if registry.is_blamed(hasher.finish()) {
@@ -56,7 +55,7 @@ impl CrashGuard {
                 "a node crashed while its gateway handled this request, so the nodes refuse it for a time";
             return Err(CallError::system(SystemCode::Unavailable, message).into_unknown());
         }
-        Ok(AdmittedInput(Some((Arc::clone(registry), hasher.finish()))))
+        Ok(AdmittedInput(Some((registry, hasher.finish()))))
     }
 }
 

@@ -114,12 +114,12 @@ mod tests {
     #[test]
     fn a_gateway_handles_a_request_as_work_that_a_crash_blames() {
         let (sender, work_ids) = mpsc::channel();
-        let blamed_inputs = Arc::new(BlamedInputs::new(std::time::Instant::now()));
+        let blamed_inputs = &*Box::leak(Box::new(BlamedInputs::new(std::time::Instant::now())));
         let tokens =
             TokenVerifier::new(ClusterSecret::generate([7; 32]), Some(Arc::new(WorkReporter(sender))));
         let config = GatewayConfig {
             shard_count: 1,
-            crash_guard: CrashGuard::new(blamed_inputs.clone()),
+            crash_guard: CrashGuard::new(blamed_inputs),
             ..GatewayConfig::new("gateway".into(), tokens, Topology::Embedded)
         };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

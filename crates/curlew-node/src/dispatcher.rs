@@ -93,7 +93,7 @@ pub(crate) struct Dispatcher {
     pub heap_reserve: HeapReserve,
     pub compiler: Arc<Compiler>,
     pub top_level_budgets: TopLevelBudgets,
-    pub blamed_inputs: Arc<BlamedInputs>,
+    pub blamed_inputs: &'static BlamedInputs,
     /// Set once the disk has been read. Until then the node exchanges nothing with its peers.
     pub transport: OnceLock<PeerTransport>,
     /// Set before the integrations machine starts.
@@ -125,7 +125,7 @@ impl Dispatcher {
             poller,
             compiler,
             top_level_budgets,
-            blamed_inputs: Arc::new(BlamedInputs::new(started_at)),
+            blamed_inputs: Box::leak(Box::new(BlamedInputs::new(started_at))),
             heap_reserve: HeapReserve::default(),
             transport: OnceLock::new(),
             egress: OnceLock::new(),

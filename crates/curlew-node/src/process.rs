@@ -249,7 +249,7 @@ fn start_gateway(
             epoch_files.map(|files| SharedEpoch::with_store(Box::new(files))).unwrap_or_default(),
         ),
         crash_guard: (connector.local_node.as_ref())
-            .map_or_else(CrashGuard::default, |node| CrashGuard::new(Arc::clone(&node.blamed_inputs) as _)),
+            .map_or_else(CrashGuard::default, |node| CrashGuard::new(node.blamed_inputs)),
         allows_io_uring: !options.no_io_uring,
         ..config
     };

@@ -1,7 +1,6 @@
 //! A gateway names the input that it handles, and refuses one in which a node has crashed.
 
 use std::cell::Cell;
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::{CrashGuard, CrashRegistry, Topology};
@@ -35,9 +34,8 @@ impl CrashRegistry for TestRegistry {
 
 /// Runs `send_input` on one gateway, and returns another that blames every input that the first has named.
 fn start_after_crash(send_input: impl FnOnce(&TestGateway)) -> TestGateway {
-    let registry = Arc::new(TestRegistry::default());
-    let start_gateway =
-        || TestGateway::start(|config| config.crash_guard = CrashGuard::new(registry.clone()));
+    let registry = &*Box::leak(Box::<TestRegistry>::default());
+    let start_gateway = || TestGateway::start(|config| config.crash_guard = CrashGuard::new(registry));
     send_input(&start_gateway());
     registry.blamed_ids.lock().clone_from(&registry.handled_ids.lock());
     start_gateway()
@@ -80,8 +78,9 @@ fn only_the_blamed_frame_is_refused_even_with_another_request_id() {
 #[test]
 #[should_panic(expected = "known issue: a crash in a node's answer blames no request")]
 fn the_answer_to_a_call_is_handled_as_an_input_that_a_crash_blames() {
-    let (registry, mut config) = (Arc::new(TestRegistry::default()), create_config(Topology::Embedded));
-    config.crash_guard = CrashGuard::new(registry.clone());
+    let (registry, mut config) =
+        (&*Box::leak(Box::<TestRegistry>::default()), create_config(Topology::Embedded));
+    config.crash_guard = CrashGuard::new(registry);
     let mut simulation = Simulation::new(config, 1);
     simulation.add_client(None);
     simulation.run_for_ms(100);
