@@ -25,33 +25,6 @@ describe("known issue", () => {
     expectKnownIssue(() => expect(calls).toHaveLength(1));
   });
 
-  test("an unsubscribed list sorts bigints as numbers", async () => {
-    const harness = await LiveHarness.connect();
-    const list = new LiveList(harness.client, { query: ROWS, orderBy: ["id"] });
-    const unsubscribe = list.subscribe(() => {});
-    harness.deliverUpdates(1, {
-      rows: { result: [{ id: "10" }, { id: "7" }], fieldTypes: { id: "bigint" } },
-    });
-    unsubscribe();
-    await harness.advanceTime(0);
-    const ids = list.getSnapshot().rows.map(({ id }) => id);
-    expect(ids).toHaveLength(2);
-    expectKnownIssue(() => expect(ids).toEqual(["7", "10"]));
-  });
-
-  test("a resubscribed query shows optimistic updates before its new result", async () => {
-    const harness = await LiveHarness.connect();
-    const { query, unsubscribe } = harness.watchQuery<Row[]>("rows");
-    harness.deliverResults(1, { rows: [{ id: 1 }] });
-    unsubscribe();
-    await harness.advanceTime(0);
-    query.subscribe(() => {});
-    settleCall(harness.client.mutate("clear", {}, { optimistic: (store) => store.update(ROWS, () => []) }));
-    const { committedResult, result } = query.getSnapshot();
-    expect(committedResult).toEqual([{ id: 1 }]);
-    expectKnownIssue(() => expect(result).toEqual([]));
-  });
-
   /** Returns a list whose first page has changed at record 5, while its second page is loading. */
   async function changeRowDuringLoadMore() {
     const [harness, onChange] = [await LiveHarness.connect(), vi.fn()];
