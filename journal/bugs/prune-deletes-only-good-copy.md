@@ -31,3 +31,9 @@ Storing the source's id in the restored state was rejected. It changes the state
 
 **Tests.** In `curlew-archive`: `a_prune_deletes_nothing_unless_it_has_read_what_stays`, `a_prune_needs_both_clocks`, `a_base_that_a_listing_lacks_keeps_its_log_and_its_range_files` and `only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive`.
 `test_an_archive_of_release_0_4_0_is_restored_and_continued` reads an archive that the released binary wrote.
+
+## What an independent model tester of the fix found
+
+Two runs of 100 s with `--retain 20s`, on a directory and a mock S3 server, killed, paused and wiped nodes and killed the backup under load. All
+55 sampled points had the acknowledged rows. So had 14 points of an archive that both releases wrote through a rolling upgrade, the way back and
+`upgrade finalize`. A restored copy could still prune its source's data: see [that bug](restored-copy-takes-over-archive.md).

@@ -36,3 +36,11 @@ The state's model test had expected that restart, and now expects the keys to co
 ## Tests
 
 `replaced_declarations` in `curlew-state`.
+
+## What an independent model tester of the fix found
+
+- **The fix itself reused keys.** A table that was added again skipped every block that the cluster had ever skipped, and not only those
+  since its drop. After one restore it so moved to block 2, and a second restore, to a point before the drop, gave the same keys. The drop now
+  also stores the count of skipped keys, and only the difference is added. Test: `a_table_that_is_added_again_stays_in_its_block_of_serial_keys`.
+- **A due occurrence was still dropped silently** if the declaration stayed, lost its `cron` and gained a required argument. That deploy now
+  needs `--allow-drop`. Test: `a_required_argument_drops_a_waiting_occurrence_only_with_permission`.

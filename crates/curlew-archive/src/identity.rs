@@ -5,12 +5,17 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::error::{ArchiveError, Result};
 use crate::store::Store;
-use crate::timeline::list_timelines;
+use crate::timeline::{Timeline, list_timelines};
 
 const RANDOM_ID_PATH: &str = "id";
 
 fn format_cluster_path(cluster_id: u64) -> String {
     format!("cluster-{cluster_id:016x}")
+}
+
+/// The file holds the cluster time of the restore, or the archive's end at that moment if that was later.
+fn format_restore_time_path(cluster_id: u64) -> String {
+    format_cluster_path(cluster_id) + ".time"
 }
 
 impl Store {
@@ -29,15 +34,38 @@ impl Store {
         Ok(xxh3_64_with_seed(self.target().to_string().as_bytes(), xxh3_64(&random_id)) as u32)
     }
 
-    /// Records that the cluster `cluster_id` was restored from this archive.
-    pub async fn add_restored_cluster(&self, cluster_id: u64) -> Result<()> {
+    /// Records that the cluster `cluster_id` was restored from this archive at its time `time_ms`.
+    pub async fn add_restored_cluster(&self, cluster_id: u64, time_ms: u64) -> Result<()> {
+        let timelines = list_timelines(self).await?;
+        let time_ms = timelines.iter().map(|timeline| timeline.end.time_ms).fold(time_ms, u64::max);
+        self.write_file(&format_restore_time_path(cluster_id), &time_ms).await?;
         self.create_empty_file(&format_cluster_path(cluster_id)).await.map(drop)
+    }
+
+    /// Refuses a restored cluster without a timeline if the archive has since continued with another cluster. It then runs
+    /// beside that one, as a staging cluster does, and has not replaced it.
+    async fn check_succession(&self, timelines: &[Timeline], cluster_id: u64) -> Result<()> {
+        let path = format_restore_time_path(cluster_id);
+        if timelines.iter().all(|timeline| timeline.name.cluster_id != cluster_id)
+            && let Some(newest) = timelines.last()
+            && let Some(restored_at_ms) = self.read_optional_file::<u64>(&path).await?
+            && newest.end.time_ms > restored_at_ms
+        {
+            return Err(ArchiveError::InvalidTarget(format!(
+                "timeline {} is of another cluster, which still ran after this one was restored; choose a new target, \
+                 or if this cluster has replaced that one, delete {}",
+                newest.name.number,
+                self.format_location(&path)
+            )));
+        }
+        Ok(())
     }
 
     /// Refuses a cluster that is neither one of the archive's nor restored from one. Its data would become the newest
     /// point, and `--retain` would delete the real cluster's.
     pub async fn check_cluster(&self, head: &LogHead) -> Result<()> {
         let timelines = list_timelines(self).await?;
+        self.check_succession(&timelines, head.cluster_id).await?;
         // A restore from a single backup or from a read-only archive leaves no file. Its cluster has the records of a
         // branch with a random name. `Branch::FIRST` is no evidence, because every cluster starts in it.
         let is_related = timelines.iter().any(|timeline| {

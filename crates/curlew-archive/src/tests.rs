@@ -402,14 +402,15 @@ async fn only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive() {
         let mut ended_branches = EndedBranches::default();
         ended_branches.push(branch, Seq(40));
         let cursor = Cursor { branch: Some(Branch::from_random(1)), ..Cursor::end_of(Epoch(99), Seq(50)) };
-        match fixture.store.check_cluster(&LogHead { cluster_id, cursor, ended_branches, time_ms: 0 }).await {
+        let head = LogHead { cluster_id, cursor, ended_branches, time_ms: 0, retired_epochs: None };
+        match fixture.store.check_cluster(&head).await {
             Err(ArchiveError::InvalidTarget(_)) => false,
             result => result.map(|()| true).unwrap(),
         }
     };
     assert!(is_accepted(7, Branch::FIRST).await);
     assert!(!is_accepted(8, Branch::FIRST).await);
-    fixture.store.add_restored_cluster(8).await.unwrap();
+    fixture.store.add_restored_cluster(8, 0).await.unwrap();
     assert!(is_accepted(8, Branch::FIRST).await);
     // This cluster has forgotten the branch in which the timeline starts.
     let head = HeadFile { seq: Seq(40), branch: Branch::from_random(2), time_ms: 500 };

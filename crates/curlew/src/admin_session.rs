@@ -1,10 +1,12 @@
 //! The requests of a backup, restore, export or import, which must all reach one node.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_client::{HttpClient, HttpError};
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::link::NodeStatus;
 use serde::de::DeserializeOwned;
 use tokio::task::JoinSet;
 
@@ -33,6 +35,19 @@ impl AdminSession {
     /// Sends all further requests to the endpoint that answered last, or else to the first.
     pub fn pin_endpoint(&mut self) {
         self.client = self.client.pin_endpoint();
+    }
+
+    /// Returns a session with only the endpoint `index`, whose requests fail after `timeout`.
+    pub fn create_probe(&self, index: usize, timeout: Duration) -> Self {
+        let client = self.client.pin_endpoint().with_timeout(timeout);
+        client.select_endpoint(index);
+        Self { client, ..self.clone() }
+    }
+
+    /// Returns the status of the endpoint `index`, in one attempt.
+    pub async fn get_endpoint_status(&self, index: usize) -> Result<NodeStatus, HttpError> {
+        let token = self.connection.create_session_token(self.started_at_ms);
+        self.client.with_token(token.as_deref())?.get_endpoint_status(index).await
     }
 
     /// Sends `request`. A session may outlast a minted token, so each request has a new one.

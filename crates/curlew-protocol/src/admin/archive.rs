@@ -48,6 +48,9 @@ pub struct LogHead {
     pub ended_branches: EndedBranches,
     /// The cluster time of the answer.
     pub time_ms: u64,
+    /// The epochs that the epoch of `cursor` has retired. Release 0.4.0 omits them.
+    #[serde(default)]
+    pub retired_epochs: Option<Vec<Epoch>>,
 }
 
 impl LogHead {

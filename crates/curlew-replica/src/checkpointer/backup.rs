@@ -7,7 +7,7 @@ use curlew_protocol::admin::{BACKUP_CHUNK_BYTES, BackupStatus, BackupSummary, Bi
 use curlew_state::{BackupContents, Version};
 use curlew_storage::{Checkpoint, CheckpointStore, StorageError};
 use curlew_types::parallel::RunParallel;
-use curlew_types::{CallError, Seq};
+use curlew_types::{CallError, Cursor};
 
 use super::stored::{BackupSource, VersionSource};
 use crate::bulk_sessions::{BulkSessions, create_precondition_error};
@@ -15,8 +15,8 @@ use crate::{DriverInput, Outbox, Output};
 
 #[derive(Clone)]
 enum Backup {
-    /// It needs a checkpoint that holds this record.
-    Waiting(Seq),
+    /// It needs a checkpoint that holds this record, and the start of its epoch.
+    Waiting(Cursor),
     Ready(Checkpoint, BackupSummary),
     Failed(String),
 }
@@ -38,6 +38,12 @@ fn select_backup_entries(
     store.select_entries(checkpoint, &backup, |tree| backup.0.is_tree_unchanged(tree), run_parallel)
 }
 
+/// A recovery skips serial keys and pauses actions without a record, so the sequence number does not decide it alone.
+fn has_reached_cursor(version: &Version, cursor: Cursor) -> bool {
+    cursor.position.seq <= version.seq()
+        && (cursor.epoch == version.epoch() || version.get_lineage().contains_epoch(cursor.epoch))
+}
+
 impl Backups {
     pub fn new() -> Self {
         Self(BulkSessions::new("backup"))
@@ -47,10 +53,10 @@ impl Backups {
         &mut self,
         now: Duration,
         id: BulkSessionId,
-        min_seq: Seq,
+        min_cursor: Cursor,
         outbox: &mut Outbox,
     ) -> Result<BulkSessionId, CallError> {
-        self.0.insert(now, id, Backup::Waiting(min_seq))?;
+        self.0.insert(now, id, Backup::Waiting(min_cursor))?;
         outbox.push(Output::Driver(DriverInput::CheckpointRequested));
         Ok(id)
     }
@@ -69,7 +75,7 @@ impl Backups {
         };
         let mut created = None;
         for backup in self.0.iter_mut() {
-            if matches!(backup, Backup::Waiting(min_seq) if *min_seq <= source.0.seq()) {
+            if matches!(backup, Backup::Waiting(min_cursor) if has_reached_cursor(&source.0, *min_cursor)) {
                 *backup = created.get_or_insert_with(create_backup).clone();
             }
         }
@@ -133,5 +139,33 @@ impl Backups {
 
     pub fn remove_expired(&mut self, now: Duration) -> Option<Duration> {
         self.0.remove_expired(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_state::{State, StateConfig};
+    use curlew_storage::{CheckpointConfig, CheckpointWriter, MemoryDisk, WriterStep};
+    use curlew_types::parallel::run_serially;
+    use curlew_types::{Epoch, LogIndex, Seq};
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_from_before_a_recovery_is_no_backup_of_the_recovered_cluster() {
+        let (store, mut state) = (CheckpointStore::new(MemoryDisk::new(0).to_shared()), State::new());
+        let (mut backups, id) = (Backups::new(), BulkSessionId(1));
+        let min_cursor = Cursor::end_of(Epoch(2), Seq(0));
+        backups.begin(Duration::ZERO, id, min_cursor, &mut Outbox::new("n1".into())).unwrap();
+        for (number, is_expected_ready) in [(1, false), (2, true)] {
+            state.set_epoch(Epoch(number), StateConfig::default());
+            let (source, config) = (VersionSource(state.publish()), CheckpointConfig::default());
+            let mut writer =
+                CheckpointWriter::new(&store, source, LogIndex(number), Default::default(), config).unwrap();
+            while matches!(writer.step().unwrap(), WriterStep::Advanced { .. }) {}
+            backups.handle_written(&store, &store.get_current().unwrap(), writer.source(), run_serially);
+            let status = backups.get_status(Duration::ZERO, id, &store, 0).unwrap();
+            assert_eq!(matches!(status, BackupStatus::Ready { .. }), is_expected_ready, "epoch {number}");
+        }
     }
 }

@@ -20,7 +20,7 @@ use curlew_storage::{
     TransferServer, WriterStep,
 };
 use curlew_types::parallel::RunParallel;
-use curlew_types::{CallError, LogIndex, NodeName, Seq};
+use curlew_types::{CallError, Cursor, LogIndex, NodeName};
 
 use self::backup::Backups;
 use self::fetch::Fetch;
@@ -82,8 +82,8 @@ pub enum CheckpointerInput {
         request: BackupRequest,
         /// The id for a backup that it begins.
         new_id: BulkSessionId,
-        /// The record that such a backup must hold.
-        min_seq: Seq,
+        /// The record and the epoch that such a backup must hold.
+        min_cursor: Cursor,
     },
     /// A step of a restore.
     Restore(ReplyAddress, RestoreRequest),
@@ -180,9 +180,9 @@ impl Checkpointer {
                 }
             }
             CheckpointerInput::SetIdle(is_idle) => self.is_cluster_idle = is_idle,
-            CheckpointerInput::Backup { address, request, new_id, min_seq } => match request {
+            CheckpointerInput::Backup { address, request, new_id, min_cursor } => match request {
                 BackupRequest::Begin {} => {
-                    let result = self.backups.begin(now, new_id, min_seq, outbox);
+                    let result = self.backups.begin(now, new_id, min_cursor, outbox);
                     outbox.finish_admin(address, result);
                 }
                 BackupRequest::GetStatus(id) => {

@@ -131,12 +131,15 @@ impl CommittedLog {
                 }));
             }
             LogRequest::Archive(ArchiveRequest::GetHead {}) => {
-                let (cluster_id, ended_branches) =
-                    (version.get_lineage().cluster_id, version.read_ended_branches());
-                outbox.answer_admin(
-                    address,
-                    &LogHead { cluster_id, cursor: version.cursor(), ended_branches, time_ms },
-                );
+                let lineage = version.get_lineage();
+                let head = LogHead {
+                    cluster_id: lineage.cluster_id,
+                    cursor: version.cursor(),
+                    ended_branches: version.read_ended_branches(),
+                    time_ms,
+                    retired_epochs: Some(lineage.retired_epochs.clone()),
+                };
+                outbox.answer_admin(address, &head);
             }
             LogRequest::Archive(ArchiveRequest::HoldLog { id, from }) => {
                 let index = if from > version.seq() {

@@ -39,8 +39,8 @@ impl Router {
         let may_repeat_restore = role == Role::Recovering && self.applied_index == LogIndex(1);
         let output = match request {
             BulkRequest::Backup(request) => {
-                let min_seq = self.version.seq();
-                Output::Checkpointer(CheckpointerInput::Backup { address, request, new_id, min_seq })
+                let min_cursor = self.version.cursor();
+                Output::Checkpointer(CheckpointerInput::Backup { address, request, new_id, min_cursor })
             }
             BulkRequest::Restore(request) if role == Role::Uninitialized || may_repeat_restore => {
                 Output::Checkpointer(CheckpointerInput::Restore(address, request))

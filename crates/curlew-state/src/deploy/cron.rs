@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use curlew_types::{
-    CallError, Catalog, CronSchedule, DeployPlan, Dialect, Payload, SystemCode, TaskSchema, check_payload,
+    CallError, Catalog, CronSchedule, DeployPlan, Dialect, Payload, SystemCode, TaskChange, TaskSchema,
+    check_payload,
 };
 
 use super::catalog_history::list_former_names;
@@ -69,22 +70,30 @@ impl Overlay {
     /// Fails if a deploy of `plan` at `time_ms` would drop a due occurrence of a declared task without permission.
     pub fn check_due_occurrences(&self, time_ms: u64, plan: &DeployPlan) -> Result<(), CallError> {
         let time_ms = time_ms.max(self.time_ms());
-        for (task, successor) in self.list_displaced_occurrences(time_ms, &plan.catalog) {
+        let displaced = self.list_displaced_occurrences(time_ms, &plan.catalog);
+        let undeclared =
+            displaced.into_iter().filter(|(_, successor)| successor.is_none()).map(|(task, _)| task);
+        let unfit = (plan.catalog.tasks().filter(|schema| create_arguments(schema).is_none()))
+            .filter_map(|schema| read_task(&self.store, &TaskKey::Declared(schema.id)))
+            .filter(|task| is_due(task, time_ms));
+        for task in undeclared.chain(unfit) {
             let is_waiting =
                 self.is_task_paused(task.handler) || task.due_ms + MIN_PROTECTED_DELAY_MS <= time_ms;
-            if successor.is_none()
-                && is_waiting
-                && let Some(change) = plan.dropped_tasks.iter().find(|change| change.id == task.handler)
-                && !change.is_drop_allowed
+            let mut changes = plan.dropped_tasks.iter().chain(&plan.changed_tasks);
+            if is_waiting
+                && let Some(TaskChange { id, name, is_drop_allowed: false }) =
+                    changes.find(|change| change.id == task.handler)
             {
-                return Err(CallError::system(
-                    SystemCode::InvalidDeploy,
-                    format!(
-                        "the task {0} has a due occurrence and is no longer declared; if it was renamed, add renamedFrom: {0:?}, \
-                     or to cancel the occurrence, deploy with --allow-drop {0}",
-                        change.name
-                    ),
-                ));
+                let problem = match plan.catalog.get_task_by_id(*id) {
+                    Some(_) => "which has no arguments; give each argument a default".into(),
+                    None => {
+                        format!("and is no longer declared; if it was renamed, add renamedFrom: {name:?}")
+                    }
+                };
+                let message = format!(
+                    "the task {name} has a due occurrence {problem}, or to cancel the occurrence, deploy with --allow-drop {name}"
+                );
+                return Err(CallError::system(SystemCode::InvalidDeploy, message));
             }
         }
         Ok(())

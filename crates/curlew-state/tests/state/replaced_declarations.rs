@@ -154,3 +154,37 @@ fn a_waiting_occurrence_is_dropped_only_with_permission() {
     fixture.time_ms += 1_500;
     fixture.deploy(renamed, &[]).unwrap();
 }
+
+#[test]
+fn a_table_that_is_added_again_stays_in_its_block_of_serial_keys() {
+    let mut fixture = create_fixture(declare_offers("offers", None, &["bike"]));
+    let skip_block = |fixture: &mut Fixture| {
+        fixture.drain();
+        fixture.state.advance_serial_keys(1);
+        fixture.overlay = curlew_state::Overlay::new(fixture.state.publish());
+    };
+    skip_block(&mut fixture);
+    assert_eq!(draw_serial_key(&mut fixture, "offers"), (1u64 << 32) + 1);
+    for (is_recovered, expected_key) in
+        [(false, (1u64 << 32) + 2), (true, (2 << 32) + 3), (false, (2 << 32) + 4)]
+    {
+        fixture.deploy(json!({}), &["offers"]).unwrap();
+        if is_recovered {
+            skip_block(&mut fixture);
+        }
+        fixture.roll_back().unwrap();
+        assert_eq!(draw_serial_key(&mut fixture, "offers"), expected_key);
+    }
+}
+
+#[test]
+fn a_required_argument_drops_a_waiting_occurrence_only_with_permission() {
+    let mut manifest = declare_task("pay", None, None, true);
+    manifest["tasks"][0]["args"] = json!({ "object": [{ "name": "day", "type": "int" }] });
+    let (mut fixture, _) = create_overdue_action();
+    let error = fixture.deploy(manifest.clone(), &[]).unwrap_err();
+    assert!(error.message.contains("--allow-drop pay"), "{error}");
+    fixture.deploy(manifest, &["pay"]).unwrap();
+    call_builtin(&mut fixture, "$resume", "pay");
+    assert_eq!(fixture.drain().get_task_backlog().next_run_at_ms, None);
+}

@@ -100,7 +100,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
 async fn record_cluster(target: &Target, session: &AdminSession) -> anyhow::Result<()> {
     if let Some(archive) = open_archive(target).await? {
         let head: LogHead = session.send(AdminRequest::Archive(ArchiveRequest::GetHead {})).await?;
-        archive.add_restored_cluster(head.cluster_id).await?;
+        archive.add_restored_cluster(head.cluster_id, head.time_ms).await?;
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use curlew_types::Seq;
 use tokio::sync::watch;
 
 use super::bases::{LatestBase, PendingBase, read_log_head};
+use super::epoch_check::detect_epoch_end;
 use super::log_copier::{CopyEnd, LogCopier, hold_log};
 use super::retry::RetryPolicy;
 use super::scrubs::Scrubs;
@@ -162,7 +163,13 @@ impl Archiver<'_> {
                 (LogCopier::new(self.session, self.store, retry, name, end), Instant::now());
             let copy_end = self.write_timeline(&copier, latest_base, pending_base).await?;
             let last_seq = copier.get_progress().end.seq;
-            let CopyEnd::Gap(reason) = copy_end else { return Ok((name, last_seq)) };
+            let reason = match copy_end {
+                CopyEnd::Gap(reason) => Some(reason),
+                // A single backup can end before the copier's first check of the epoch.
+                CopyEnd::Stopped if !self.should_follow => detect_epoch_end(self.session, name).await,
+                CopyEnd::Stopped => None,
+            };
+            let Some(reason) = reason else { return Ok((name, last_seq)) };
             print_notice(format_args!(
                 "warning: timeline {} ends at seq {last_seq}, because {reason}",
                 name.number

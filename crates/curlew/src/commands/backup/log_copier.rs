@@ -13,6 +13,7 @@ use serde::de::IgnoredAny;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
+use super::epoch_check::wait_for_epoch_end;
 use super::log_source::{Batches, UNCONFIRMED_TIMEOUT, read_batches};
 use super::retry::RetryPolicy;
 use crate::admin_session::AdminSession;
@@ -107,7 +108,14 @@ impl<'a> LogCopier<'a> {
 
     pub async fn copy_log(&self) -> anyhow::Result<CopyEnd> {
         let (sender, receiver) = mpsc::channel(MAX_WAITING_PAGES);
-        Ok(tokio::try_join!(self.read_pages(sender), self.write_pages(receiver))?.0)
+        // The pages that have been read are written in either case.
+        let read_pages = async {
+            tokio::select! {
+                end = self.read_pages(sender) => end,
+                reason = wait_for_epoch_end(self.session, self.timeline) => Ok(CopyEnd::Gap(reason)),
+            }
+        };
+        Ok(tokio::try_join!(read_pages, self.write_pages(receiver))?.0)
     }
 
     /// Keeps the hold `hold_id` on the records that the timeline lacks, also while the store fails.

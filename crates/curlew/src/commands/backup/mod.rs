@@ -2,6 +2,7 @@
 
 mod archiver;
 mod bases;
+mod epoch_check;
 mod log_copier;
 mod log_source;
 mod node_backup;

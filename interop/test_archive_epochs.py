@@ -1,0 +1,135 @@
+"""Which cluster and which epoch an archive follows, after recoveries and restores."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, choose_loopback_host, run_nodes, wait_until
+from test_archive import Ledger, create_cluster, export_items, list_timelines, parse_items, run_offline
+from test_archive_faults import run_follower, run_ledger
+
+
+def recover_first_node(cluster: Cluster) -> None:
+    flags = [f"--url={cluster.urls[0]}", f"--secret-file={cluster.secret_file}"]
+    arguments = ("recover", "--accept-data-loss", "--lost=n1,n2", *flags)
+    wait_until(lambda: run_offline(*arguments).returncode == 0, "n0 is recovered")
+    wait_until(lambda: cluster.is_ready(0), "n0 is ready")
+
+
+def isolate_first_node(cluster: Cluster) -> None:
+    """Restarts n0 with its peer addresses on another host, so that only clients reach it."""
+    cluster.stop_node(0, signal.SIGKILL)
+    host, cluster.host = cluster.host, choose_loopback_host()
+    cluster.start_node(0)
+    cluster.host = host
+
+
+def export_live_items(cluster: Cluster) -> dict[int, str]:
+    return parse_items(cluster.run_command("export", "items"))
+
+
+@pytest.mark.parametrize("should_follow", [True, False])
+def test_the_next_timeline_follows_an_abandoned_recovery(tmp_path: Path, should_follow: bool) -> None:
+    directory, target = tmp_path / "archive", str(tmp_path / "archive")
+    with run_ledger(tmp_path, 3) as ledger:
+        cluster = ledger.cluster
+        for index in (1, 2):
+            cluster.stop_node(index, signal.SIGKILL)
+        recover_first_node(cluster)
+        cluster.run_command("backup", target, "--retain=1d")
+        cluster.stop_node(0, signal.SIGKILL)
+        shutil.rmtree(cluster.directory / "n0")
+        for index in range(3):
+            cluster.start_node(index)
+        wait_until(lambda: all(map(cluster.is_ready, range(3))), "all nodes are ready")
+        ledger.put_item()
+        if should_follow:
+            with run_follower(cluster, directory) as follower:
+                follower.wait_for_text("timeline 2 has a new base")
+                assert follower.stop_process() == 0
+        else:
+            cluster.run_command("backup", target)
+        assert export_items(target) == export_live_items(cluster) != {}
+
+
+@pytest.mark.parametrize("should_follow", [True, False])
+def test_the_backup_leaves_lost_members_that_still_run_and_never_returns(tmp_path: Path, should_follow: bool) -> None:
+    directory, target = tmp_path / "archive", str(tmp_path / "archive")
+    with run_ledger(tmp_path, 3) as ledger:
+        cluster = ledger.cluster
+        cluster.run_command("backup", target, "--retain=1d")
+        isolate_first_node(cluster)
+        recover_first_node(cluster)
+        # Only the backup uses the lost members, and it starts with them.
+        urls, cluster.urls = ",".join(reversed(cluster.urls)), cluster.urls[:1]
+        ledger.put_item()
+        expected_items = export_live_items(cluster)
+        arguments = ("backup", target, f"--url={urls}", f"--secret-file={cluster.secret_file}")
+        if should_follow:
+            with run_follower(cluster, directory, urls) as follower:
+                follower.wait_for_text("timeline 2 has a new base")
+        else:
+            assert run_offline(*arguments).returncode == 0
+        assert export_items(target) == expected_items != {}
+
+        cluster.stop_node(0, signal.SIGKILL)
+        assert run_offline(*arguments, "--timeout=4s").returncode == 1
+    assert len(list_timelines(target)) == 2
+
+
+class KnownIssueError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: nodes send no retired epoch's log")
+def test_the_records_before_a_recovery_are_archived_after_it(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 3) as ledger:
+        cluster = ledger.cluster
+        cluster.run_command("backup", target, "--retain=1d")
+        seq = ledger.put_item()
+        ledger.put_item()
+        # The read barrier of n0 waits for both records.
+        export_live_items(cluster)
+        for index in (1, 2):
+            cluster.stop_node(index, signal.SIGKILL)
+        recover_first_node(cluster)
+        cluster.run_command("backup", target)
+    result = run_offline("export", "items", f"--from-backup={target}", f"--until={seq}")
+    if "does not cover" in result.stderr:
+        raise KnownIssueError(result.stderr)
+    assert parse_items(result.stdout) == ledger.compute_items(seq)
+
+
+def restore_beside_source(ledger: Ledger, copy: Cluster, source: Path, target: str) -> None:
+    """Restores `copy` from `source`, after which the cluster of `ledger` continues the archive `target`."""
+    copy.run_command("restore", source)
+    ledger.put_item()
+    ledger.cluster.run_command("backup", target)
+
+
+def test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replace_it(tmp_path: Path) -> None:
+    directory, target = tmp_path / "archive", str(tmp_path / "archive")
+    with run_ledger(tmp_path, 1) as ledger, run_nodes(create_cluster(tmp_path / "copy", 1)) as copy:
+        ledger.cluster.run_command("backup", target, "--retain=1d")
+        restore_beside_source(ledger, copy, directory, target)
+        result = copy.try_command("backup", target, "--retain=0s")
+        assert result.returncode == 1
+        assert export_items(target) == export_live_items(ledger.cluster)
+        Path(result.stderr.split("delete ")[-1].strip()).unlink()
+        copy.run_command("backup", target)
+    assert export_items(target) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: an archive knows only its own restores")
+def test_a_copy_from_a_single_backup_does_not_take_over_the_archive(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 1) as ledger, run_nodes(create_cluster(tmp_path / "copy", 1)) as copy:
+        ledger.cluster.run_command("backup", target, "--retain=1d")
+        ledger.cluster.run_command("backup", tmp_path / "backup")
+        restore_beside_source(ledger, copy, tmp_path / "backup", target)
+        if copy.try_command("backup", target).returncode == 0:
+            raise KnownIssueError("the copy has started the next timeline")
+        assert export_items(target) == export_live_items(ledger.cluster)
