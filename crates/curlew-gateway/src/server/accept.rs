@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
@@ -13,11 +14,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
-use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout, timeout_at};
 use tokio_rustls::server::TlsStream;
 
 use super::accept_queue::{AcceptQueue, SAMPLE_INTERVAL};
+use super::http_connections::{BlockedState, HttpConnections};
 use super::http_head::HeadMeter;
 use super::http_stream::{HttpStream, set_socket_options};
 use super::input_age::InputAge;
@@ -61,21 +62,28 @@ pub(super) async fn serve(
     let spare_permit_count = (max_connection_count / 4).min(128);
     let descriptors = DescriptorRange::for_clients();
     let lasting_descriptors = DescriptorRange { end: descriptors.end.saturating_sub(spare_permit_count) };
-    let mut tasks = JoinSet::new();
+    let mut connections = HttpConnections::new(max_http_count);
     let mut accepted_count = 0usize;
     let mut queue_checks = interval(SAMPLE_INTERVAL);
     queue_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut queue = AcceptQueue::new();
+    let mut is_eviction_due = false;
     let deadline = loop {
         queue.sample_length(&listener);
+        // The pass over the connections runs at most once for each tick.
+        if connections.is_full() && std::mem::take(&mut is_eviction_due) {
+            connections.evict_connections();
+        }
         let (stream, address, permit) = tokio::select! {
-            accepted = accept_connection(&listener, &permits, descriptors), if tasks.len() < max_http_count => accepted,
-            Some(_) = tasks.join_next() => continue,
-            _ = queue_checks.tick() => continue,
+            accepted = accept_connection(&listener, &permits, descriptors), if !connections.is_full() => accepted,
+            Some(()) = connections.join_next() => continue,
+            _ = queue_checks.tick() => {
+                is_eviction_due = true;
+                continue;
+            }
             deadline = wait_for_stop(&mut lifecycle) => break deadline,
         };
         accepted_count = accepted_count.wrapping_add(1);
-        while tasks.try_join_next().is_some() {}
         let is_spare =
             permits.available_permits() < spare_permit_count || !lasting_descriptors.contains(&stream);
         let client = Client {
@@ -83,26 +91,33 @@ pub(super) async fn serve(
             address,
             opened_after: queue.record_accept(),
             is_spare,
-            // Idle connections then leave a quarter of the limit to new clients.
-            is_short_lived: is_spare || tasks.len() >= max_http_count / 4 * 3,
+            is_short_lived: !connections.has_lasting_capacity() || is_spare,
         };
         let (router, mut lifecycle) = (router.clone(), lifecycle.clone());
-        match handshaker.clone() {
-            None => tasks.spawn(serve_connection(stream, permit, client, router, lifecycle)),
-            Some(handshaker) => tasks.spawn(async move {
+        let blocked_state = Arc::new(BlockedState::new());
+        let task_state = Arc::clone(&blocked_state);
+        let task: Pin<Box<dyn Future<Output = ()> + Send>> = match handshaker.clone() {
+            None => Box::pin(serve_connection(stream, permit, client, task_state, router, lifecycle)),
+            Some(handshaker) => Box::pin(async move {
                 let stream = tokio::select! {
                     stream = handshaker.accept_stream(stream) => stream,
                     _ = wait_for_stop(&mut lifecycle) => None,
                 };
                 if let Some(stream) = stream {
-                    serve_connection(stream, permit, client, router, lifecycle).await;
+                    serve_connection(stream, permit, client, task_state, router, lifecycle).await;
                 }
             }),
         };
+        if client.is_short_lived {
+            connections.spawn_short_lived(task, address, blocked_state);
+        } else {
+            connections.spawn_lasting(task);
+        }
     };
     drop(listener);
-    if timeout_at(deadline.into(), async { while tasks.join_next().await.is_some() {} }).await.is_err() {
-        tasks.shutdown().await;
+    if timeout_at(deadline.into(), async { while connections.join_next().await.is_some() {} }).await.is_err()
+    {
+        connections.abort_tasks().await;
     }
 }
 
@@ -159,6 +174,7 @@ async fn serve_connection(
     stream: impl ClientStream,
     permit: OwnedSemaphorePermit,
     client: Client,
+    blocked_state: Arc<BlockedState>,
     router: Arc<Router>,
     mut lifecycle: watch::Receiver<Lifecycle>,
 ) {
@@ -169,7 +185,14 @@ async fn serve_connection(
     let is_response_endless = &AtomicBool::new(false);
     let input_age = &Arc::new(InputAge::new(client.opened_after, router.max_transfer_gap));
     let head_meter = &HeadMeter::new(router.get_input_pool(), client.address);
-    let stream = HttpStream::new(stream, router.stall_timeout, is_response_endless, input_age, head_meter);
+    let stream = HttpStream::new(
+        stream,
+        router.stall_timeout,
+        is_response_endless,
+        input_age,
+        head_meter,
+        &blocked_state,
+    );
     let service = service_fn(move |request| {
         Box::pin(async move {
             head_meter.set_in_request(true);
@@ -200,7 +223,7 @@ async fn serve_connection(
             handover = handover_receiver.recv() => break handover,
             _ = wait_for_stop(&mut lifecycle), if !is_stopping => {
                 is_stopping = true;
-                std::pin::Pin::new(&mut connection).graceful_shutdown();
+                Pin::new(&mut connection).graceful_shutdown();
             }
         }
     };

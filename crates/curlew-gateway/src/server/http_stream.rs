@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use super::http_connections::BlockedState;
 use super::http_head::{HeadMeter, MAX_READ_BYTES};
 use super::input_age::InputAge;
 
@@ -36,6 +37,7 @@ pub(super) struct HttpStream<'a, Stream> {
     is_response_endless: &'a AtomicBool,
     input_age: &'a InputAge,
     head_meter: &'a HeadMeter,
+    blocked_state: &'a BlockedState,
 }
 
 impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
@@ -45,8 +47,17 @@ impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
         is_response_endless: &'a AtomicBool,
         input_age: &'a InputAge,
         head_meter: &'a HeadMeter,
+        blocked_state: &'a BlockedState,
     ) -> Self {
-        Self { inner, stall_timeout, stall_timer: None, is_response_endless, input_age, head_meter }
+        Self {
+            inner,
+            stall_timeout,
+            stall_timer: None,
+            is_response_endless,
+            input_age,
+            head_meter,
+            blocked_state,
+        }
     }
 
     /// Returns whether the last write was blocked.
@@ -60,6 +71,7 @@ impl<'a, Stream: Unpin> HttpStream<'a, Stream> {
         poll_inner: impl FnOnce(Pin<&mut Stream>, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         let result = poll_inner(Pin::new(&mut self.inner), context);
+        self.blocked_state.is_write_blocked.store(result.is_pending(), Ordering::Relaxed);
         if result.is_ready() {
             self.stall_timer = None;
             return result;
@@ -80,7 +92,9 @@ impl<Stream: AsyncRead + Unpin> AsyncRead for HttpStream<'_, Stream> {
             return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
         }
         let mut part = ReadBuf::new(buffer.initialize_unfilled_to(buffer.remaining().min(MAX_READ_BYTES)));
-        ready!(Pin::new(&mut self.inner).poll_read(context, &mut part))?;
+        let result = Pin::new(&mut self.inner).poll_read(context, &mut part);
+        self.blocked_state.is_read_blocked.store(result.is_pending(), Ordering::Relaxed);
+        ready!(result)?;
         let byte_count = part.filled().len();
         buffer.advance(byte_count);
         self.head_meter.record_read(byte_count);

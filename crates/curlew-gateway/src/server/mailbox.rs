@@ -98,7 +98,16 @@ pub(super) struct Mailbox {
     waker: mio::Waker,
     /// The size of the larger answers that the shard has not yet handled.
     answer_bytes: AtomicUsize,
-    max_answer_bytes: usize,
+    answer_pool: AnswerPool,
+}
+
+/// Bounds the larger answers in the mailboxes of all shards. As in the output pool, a shard can always use its equal
+/// part, and more while the shards together are within the limit.
+pub(super) struct AnswerPool {
+    pub shard_limit_bytes: usize,
+    pub gateway_limit_bytes: usize,
+    /// The sum of [`Mailbox::answer_bytes`] over the shards.
+    pub gateway_bytes: Arc<AtomicUsize>,
 }
 
 /// Returns the size of the results, errors and events in `response`, unless its pending request accounts for as much.
@@ -120,24 +129,30 @@ fn measure_answer(response: &LinkResponse) -> usize {
 }
 
 impl Mailbox {
-    pub fn new(waker: mio::Waker, max_answer_bytes: usize) -> Self {
-        Self { state: Mutex::default(), waker, answer_bytes: AtomicUsize::new(0), max_answer_bytes }
+    pub fn new(waker: mio::Waker, answer_pool: AnswerPool) -> Self {
+        Self { state: Mutex::default(), waker, answer_bytes: AtomicUsize::new(0), answer_pool }
     }
 
     /// Counts an answer of `size_bytes`, unless it would take over half of what is free while others wait. Large answers
     /// are thus discarded before small ones, as on a link to another process.
     fn reserve_answer(&self, size_bytes: usize) -> bool {
-        let add_answer = |queued_bytes| {
-            (queued_bytes == 0 || queued_bytes + 2 * size_bytes <= self.max_answer_bytes)
-                .then_some(queued_bytes + size_bytes)
-        };
-        self.answer_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_answer).is_ok()
+        let AnswerPool { shard_limit_bytes, gateway_limit_bytes, gateway_bytes } = &self.answer_pool;
+        let total_bytes = gateway_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let queued_bytes = self.answer_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        let has_capacity = queued_bytes == 0
+            || queued_bytes + 2 * size_bytes <= *shard_limit_bytes
+            || total_bytes + 2 * size_bytes <= *gateway_limit_bytes;
+        if !has_capacity {
+            self.release_answers(size_bytes);
+        }
+        has_capacity
     }
 
     /// Ends the count of the `size_bytes` of a [`ShardMessage::LinkResponses`] that was handled.
     pub fn release_answers(&self, size_bytes: usize) {
         if size_bytes > 0 {
             self.answer_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+            self.answer_pool.gateway_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
         }
     }
 
@@ -215,11 +230,26 @@ mod tests {
         Ok(Payload::from_value(&"x".repeat(size_bytes)).unwrap())
     }
 
+    /// Returns the mailbox of one of `shard_count` shards that share a pool of 1 MB.
+    fn create_mailbox(shard_count: usize, gateway_bytes: Arc<AtomicUsize>) -> Mailbox {
+        let waker = mio::Waker::new(mio::Poll::new().unwrap().registry(), mio::Token(0)).unwrap();
+        let (shard_limit_bytes, gateway_limit_bytes) = (1_000_000 / shard_count, 1_000_000);
+        Mailbox::new(waker, AnswerPool { shard_limit_bytes, gateway_limit_bytes, gateway_bytes })
+    }
+
+    #[test]
+    fn a_mailbox_uses_the_part_of_the_pool_that_the_others_leave_and_always_has_its_own() {
+        let gateway_bytes = Arc::default();
+        let mailboxes = [(); 2].map(|()| create_mailbox(4, Arc::clone(&gateway_bytes)));
+        let fill_mailbox = |mailbox: &Mailbox| (0..).take_while(|_| mailbox.reserve_answer(50_000)).count();
+        assert_eq!(mailboxes.each_ref().map(fill_mailbox), [19, 4]);
+        mailboxes[0].release_answers(19 * 50_000);
+        assert_eq!(fill_mailbox(&mailboxes[1]), 15);
+    }
+
     #[test]
     fn a_full_mailbox_discards_large_answers_until_the_shard_has_handled_the_others() {
-        let poll = mio::Poll::new().unwrap();
-        let mailbox =
-            Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap(), 1_000_000));
+        let mailbox = Arc::new(create_mailbox(1, Arc::default()));
         let sink = MailboxSink { mailbox: Arc::clone(&mailbox), link: LinkId(1) };
         let create_reply = |size_bytes| LinkResponse::Reply {
             id: 1,

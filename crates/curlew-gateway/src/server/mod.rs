@@ -10,6 +10,7 @@ mod client_loss;
 mod console;
 mod cpu_budget;
 mod endpoints;
+mod http_connections;
 mod http_head;
 mod http_stream;
 mod input_age;
@@ -103,7 +104,7 @@ impl Gateway {
         let token_workers = TokenWorkers::start(&config)?;
         let metrics = ShardMetrics::register(&config.metrics);
         let write_threads = WriteThreads::start(&config)?;
-        let loss_window = Arc::default();
+        let (loss_window, answer_bytes) = (Arc::default(), Arc::default());
         for index in 0..config.shard_count {
             let loss_sampler = LossSampler::new(Arc::clone(&loss_window));
             let shard = Shard::new(
@@ -112,6 +113,7 @@ impl Gateway {
                 metrics.clone(),
                 token_workers.clone(),
                 loss_sampler,
+                Arc::clone(&answer_bytes),
             )?;
             let (mailbox, write_threads) = (shard.get_mailbox(), write_threads.clone());
             handle

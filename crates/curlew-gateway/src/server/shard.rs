@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use curlew_protocol::admin::MAX_COMMAND_DELAY_MS;
@@ -18,7 +19,7 @@ use super::input_backlog::InputBacklog;
 use super::lifecycle::LINGER_TIMEOUT;
 use super::links::Links;
 use super::mailbox::{
-    AdminResponder, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
+    AdminResponder, AnswerPool, CallResponder, Handover, Mailbox, MailboxSink, NewConnection, ShardMessage,
 };
 use super::metrics::ShardMetrics;
 use super::socket::{ClientSocket, ReadBuffers};
@@ -76,8 +77,14 @@ impl Shard {
         metrics: ShardMetrics,
         token_workers: TokenWorkers,
         loss_sampler: LossSampler,
+        gateway_answer_bytes: Arc<AtomicUsize>,
     ) -> io::Result<Self> {
-        let (poll, max_answer_bytes) = (Poll::new()?, config.queue_bytes / config.shard_count);
+        let poll = Poll::new()?;
+        let answer_pool = AnswerPool {
+            shard_limit_bytes: config.queue_bytes / config.shard_count,
+            gateway_limit_bytes: config.queue_bytes,
+            gateway_bytes: gateway_answer_bytes,
+        };
         Ok(Self {
             heartbeat_interval: config.heartbeat_interval,
             stall_timeout: config.stall_timeout,
@@ -85,7 +92,7 @@ impl Shard {
             cpu_budget: CpuBudget::new(config.max_shard_cpu_share),
             core: Core::new(Duration::ZERO, read_unix_time_ms(), config, rand::random()),
             started_at: Instant::now(),
-            mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?, max_answer_bytes)),
+            mailbox: Arc::new(Mailbox::new(mio::Waker::new(poll.registry(), WAKER_TOKEN)?, answer_pool)),
             poll,
             connector,
             token_workers,

@@ -15,8 +15,9 @@ use crate::InputState;
 
 /// One turn of a shard's loop reads at most this from a socket, so that no client can monopolize it.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-/// The plaintext that is encrypted for one system call. A stalled client holds at most this in its session.
-const ENCRYPT_CHUNK_BYTES: usize = 64 << 10;
+/// The plaintext that is encrypted for one system call, which is one record. Each client that reads more slowly than it
+/// is written to holds this much of the output pool in its session.
+const ENCRYPT_CHUNK_BYTES: usize = 16 << 10;
 
 /// The scratch space for reading that a shard's sockets share.
 pub(super) struct ReadBuffers {
@@ -233,4 +234,48 @@ fn configure_socket(stream: &TcpStream, user_timeout: Option<Duration>) -> io::R
 #[cfg(not(target_os = "linux"))]
 fn configure_socket(_stream: &TcpStream, _user_timeout: Option<Duration>) -> io::Result<()> {
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::Arc;
+
+    use rustls::pki_types::PrivatePkcs8KeyDer;
+    use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig};
+
+    use super::*;
+
+    #[test]
+    #[allow(deprecated, reason = "ring is the only provider that is built")]
+    fn a_blocked_tls_socket_holds_and_counts_one_record() {
+        const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
+        let pair = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(pair.cert.der().clone()).unwrap();
+        let client_config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let key = PrivatePkcs8KeyDer::from(pair.signing_key.serialize_der()).into();
+        let server_config = ServerConfig::builder()
+            .with_no_client_auth()
+            .with_single_cert(vec![pair.cert.der().clone()], key);
+        let mut client =
+            ClientConnection::new(Arc::new(client_config), "localhost".try_into().unwrap()).unwrap();
+        let mut server = ServerConnection::new(Arc::new(server_config.unwrap())).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client_stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut stream, _) = listener.accept().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| client.complete_io(&mut client_stream).unwrap());
+            server.complete_io(&mut stream).unwrap();
+        });
+
+        stream.set_nonblocking(true).unwrap();
+        let (mut socket, bytes) = (ClientSocket::new(stream, Some(server)), vec![0; 1 << 20]);
+        while !socket.has_unsent() {
+            socket.write(&bytes).unwrap();
+        }
+        assert_eq!(socket.measure_unsent(), MAX_PLAINTEXT_BYTES);
+        let state = socket.session.unwrap().process_new_packets().unwrap();
+        assert!(state.tls_bytes_to_write() <= MAX_PLAINTEXT_BYTES + 256);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use curlew_gateway::RateLimits;
@@ -12,8 +12,9 @@ use curlew_types::limits::{
     MAX_ROOMS_PER_CONNECTION,
 };
 use serde_json::{Value, json};
+use socket2::{Domain, Socket, Type};
 
-use crate::loopback::{HttpResponse, TestGateway, TestSocket, create_token, wait_until};
+use crate::loopback::{HttpResponse, TIMEOUT, TestGateway, TestSocket, create_token, wait_until};
 
 #[test]
 fn only_a_response_that_precedes_the_end_of_the_body_announces_a_close() {
@@ -217,4 +218,36 @@ fn idle_http_connections_are_limited_and_leave_room_for_requests_and_websockets(
         streams.len() <= 6
     });
     let _listeners: Vec<_> = (0..20).map(|_| gateway.open_listener("a")).collect();
+}
+
+/// Starts a call from `127.0.0.host` whose body of two bytes is not yet sent, and returns once the gateway awaits it.
+fn start_upload(gateway: &TestGateway, host: u8) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+    socket.connect(&gateway.address.into()).unwrap();
+    let (mut stream, mut interim_head) = (TcpStream::from(socket), [0; 25]);
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let head =
+        "POST /v1/call/readSeq HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+    stream.write_all(head.as_bytes()).unwrap();
+    stream.read_exact(&mut interim_head).expect("the gateway accepts the connection");
+    assert_eq!(&interim_head, b"HTTP/1.1 100 Continue\r\n\r\n");
+    stream
+}
+
+#[test]
+fn slow_bodies_at_the_connection_limit_are_evicted_from_the_address_that_holds_the_most() {
+    let gateway = TestGateway::start(|config| {
+        (config.max_http_connection_count, config.request_read_timeout) = (32, Duration::from_secs(3_600));
+    });
+    let lasting_uploads: Vec<_> = (0..24).map(|_| start_upload(&gateway, 2)).collect();
+    let other_upload = start_upload(&gateway, 3);
+    let _excess_uploads: Vec<_> = (0..14).map(|_| start_upload(&gateway, 2)).collect();
+    assert_eq!(send_padded_request(&gateway, 0).1, "200");
+    for mut stream in lasting_uploads.into_iter().chain([other_upload]) {
+        let mut status_line = [0; 12];
+        stream.write_all(b"{}").unwrap();
+        stream.read_exact(&mut status_line).unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 200");
+    }
 }

@@ -17,7 +17,7 @@ use tungstenite::{Message, WebSocket};
 
 use crate::model::{Cluster, NodeLink, create_config, mint_token};
 
-const TIMEOUT: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 
 struct ModelConnector {
     cluster: Arc<Mutex<Cluster>>,

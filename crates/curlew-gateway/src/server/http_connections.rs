@@ -1,0 +1,113 @@
+//! The tasks of the HTTP connections, and their limit.
+//!
+//! Three quarters of the limit are for connections that may stay open. The others serve one request each, and are
+//! evicted at the limit, so that clients which hold them cannot keep new clients out.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
+
+use crate::rate_limits::get_network;
+
+/// A younger connection is not evicted, so that many prompt clients that arrive together only wait their turn.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
+
+/// Whether a connection waits for its client. One that waits for the outcome of its call does not.
+pub(super) struct BlockedState {
+    pub is_read_blocked: AtomicBool,
+    pub is_write_blocked: AtomicBool,
+}
+
+impl BlockedState {
+    /// Returns the state of a connection that awaits its TLS handshake or its first bytes.
+    pub fn new() -> Self {
+        Self { is_read_blocked: AtomicBool::new(true), is_write_blocked: AtomicBool::new(false) }
+    }
+
+    fn is_blocked(&self) -> bool {
+        self.is_read_blocked.load(Ordering::Relaxed) || self.is_write_blocked.load(Ordering::Relaxed)
+    }
+}
+
+struct ShortLivedConnection {
+    network: IpAddr,
+    accepted_at: Instant,
+    blocked_state: Arc<BlockedState>,
+    task: AbortHandle,
+}
+
+pub(super) struct HttpConnections {
+    max_count: usize,
+    tasks: JoinSet<()>,
+    short_lived: HashMap<Id, ShortLivedConnection>,
+}
+
+impl HttpConnections {
+    pub fn new(max_count: usize) -> Self {
+        Self { max_count, tasks: JoinSet::new(), short_lived: HashMap::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.tasks.len() >= self.max_count
+    }
+
+    /// Returns whether a further connection may stay open.
+    pub fn has_lasting_capacity(&mut self) -> bool {
+        while let Some(result) = self.tasks.try_join_next_with_id() {
+            self.remove_task(result);
+        }
+        self.tasks.len() - self.short_lived.len() < self.max_count / 4 * 3
+    }
+
+    pub fn spawn_lasting(&mut self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(task);
+    }
+
+    pub fn spawn_short_lived(
+        &mut self,
+        task: impl Future<Output = ()> + Send + 'static,
+        address: IpAddr,
+        blocked_state: Arc<BlockedState>,
+    ) {
+        let (task, network, accepted_at) = (self.tasks.spawn(task), get_network(address), Instant::now());
+        self.short_lived
+            .insert(task.id(), ShortLivedConnection { network, accepted_at, blocked_state, task });
+    }
+
+    /// Waits until a connection has ended. Returns `None` if there is none.
+    pub async fn join_next(&mut self) -> Option<()> {
+        let result = self.tasks.join_next_with_id().await?;
+        self.remove_task(result);
+        Some(())
+    }
+
+    fn remove_task(&mut self, result: Result<(Id, ()), JoinError>) {
+        self.short_lived.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+    }
+
+    pub async fn abort_tasks(mut self) {
+        self.tasks.shutdown().await;
+    }
+
+    /// Closes short-lived connections that wait for their clients, the oldest first. It spares each address
+    /// that has less than half as many as the address with the most.
+    pub fn evict_connections(&self) {
+        let mut counts = HashMap::<IpAddr, usize>::new();
+        self.short_lived.values().for_each(|connection| *counts.entry(connection.network).or_default() += 1);
+        let (largest_count, now) = (counts.values().copied().max().unwrap_or(0), Instant::now());
+        let is_evictable = |connection: &&ShortLivedConnection| {
+            2 * counts[&connection.network] >= largest_count
+                && now >= connection.accepted_at + MIN_EVICTION_AGE
+                && connection.blocked_state.is_blocked()
+        };
+        let mut candidates: Vec<_> = self.short_lived.values().filter(is_evictable).collect();
+        candidates
+            .sort_by_cached_key(|connection| (Reverse(counts[&connection.network]), connection.accepted_at));
+        candidates.iter().take(self.max_count.div_ceil(8)).for_each(|connection| connection.task.abort());
+    }
+}
