@@ -107,7 +107,7 @@ pub(super) fn handle_link_response(
         LinkResponse::Watch(response) => watch_frames::handle_watch_response(shard, response),
         LinkResponse::Access(response) => access::handle_access_response(shard, response),
         LinkResponse::RevocationChecked { id, result } => {
-            if let Some(Requester::Hello(connection)) = shard.requests.complete(id) {
+            if let Some(Requester::Hello(connection)) = shard.complete_request(id) {
                 revocations::handle_hello_check(shard, connection, result);
             }
         }
@@ -116,7 +116,7 @@ pub(super) fn handle_link_response(
             if result.as_ref().is_err_and(|error| request_failures::hold_for_next_node(shard, id, error)) {
                 return;
             }
-            match shard.requests.complete(id) {
+            match shard.complete_request(id) {
                 Some(Requester::Operation(connection)) => {
                     operations::handle_authorization(shard, connection, id, result)
                 }

@@ -67,7 +67,7 @@ pub(super) fn handle_history_page(
     mut events: Vec<Event>,
     through: Position,
 ) {
-    let Some(Requester::HistoryReader(connection_id)) = shard.requests.complete(id) else { return };
+    let Some(Requester::HistoryReader(connection_id)) = shard.complete_request(id) else { return };
     let data_bytes: usize = events.iter().map(|event| size_of::<Event>() + event.data.0.len()).sum();
     shard.history.spend_budget(shard.now, data_bytes);
     if !finish_history_request(shard, connection_id, id) {

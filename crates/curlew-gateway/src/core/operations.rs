@@ -19,7 +19,7 @@ use curlew_types::{
 use super::connection::{Connection, Phase};
 use super::operation_queue::{Operation, OperationKind, RunningOperation};
 use super::output::{ConnectionId, DisconnectReason};
-use super::requests::Requester;
+use super::requests::{Requester, measure_rooms};
 use super::rooms::{RoomKey, measure_membership};
 use super::schedule::Priority;
 use super::shard::ShardState;
@@ -132,7 +132,11 @@ fn start_operation(shard: &mut ShardState, id: ConnectionId, Operation { mut kin
     }
 
     // A refused operation must not queue a subscription behind the backlog that refuses it.
-    if let Err(error) = shard.check_request_capacity()
+    let query_bytes = query.as_ref().map_or(0, |(_, arguments)| arguments.payload.0.len());
+    let used_bytes = shard.get_pending_bytes() + query_bytes + measure_rooms(&rooms);
+    let check_share =
+        |()| shard.call_shares.check_share(&connection.identity.auth, used_bytes, shard.queue_limit_bytes);
+    if let Err(error) = shard.check_request_capacity().and_then(check_share)
         && !kind.is_recheck()
     {
         return refuse_operation(shard, id, &kind, error);

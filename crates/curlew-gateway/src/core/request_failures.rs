@@ -66,7 +66,7 @@ fn fail_request_with_error(
     reason: DisconnectReason,
     error: CallError,
 ) {
-    let Some(requester) = shard.requests.complete(id) else { return };
+    let Some(requester) = shard.complete_request(id) else { return };
     match requester {
         Requester::Hello(connection) if shard.connections.contains_key(connection) => {
             closing::disconnect(shard, connection, reason)

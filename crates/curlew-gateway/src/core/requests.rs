@@ -41,7 +41,7 @@ pub(super) fn measure_rooms(rooms: &[RoomAddress]) -> usize {
     rooms.iter().map(|room| room.len() + 2 * size_of::<RoomAddress>()).sum()
 }
 
-fn measure_request(request: &LinkRequest) -> usize {
+pub(super) fn measure_request(request: &LinkRequest) -> usize {
     REQUEST_OVERHEAD_BYTES
         + match request {
             LinkRequest::Authorize { rooms, query, .. } => {

@@ -23,7 +23,7 @@ use super::output::{ConnectionId, DisconnectReason, OutputQueue};
 use super::output_pool::OutputPool;
 use super::presence::PresenceReporter;
 use super::request_windows::RequestWindows;
-use super::requests::{RequestTable, Requester};
+use super::requests::{RequestTable, Requester, measure_request};
 use super::rooms::{RoomKey, RoomTable};
 use super::schedule::FlushQueue;
 use super::service::ServiceState;
@@ -201,8 +201,19 @@ impl ShardState {
         if is_in_flight {
             self.upstream.send(request.clone());
         }
+        if let LinkRequest::Authorize { auth, .. } = &request {
+            let size_bytes = measure_request(&request);
+            let used_bytes = self.get_pending_bytes() + size_bytes;
+            self.call_shares.charge_request(id, auth, size_bytes, used_bytes, self.queue_limit_bytes);
+        }
         self.requests.insert_request(self.now, id, request, requester, is_in_flight);
         Ok(())
+    }
+
+    /// Removes request `id` and returns its requester.
+    pub fn complete_request(&mut self, id: RequestId) -> Option<Requester> {
+        self.call_shares.release_call(id);
+        self.requests.complete(id)
     }
 
     pub fn subscribe(&mut self, keys: Vec<RoomKey>) {

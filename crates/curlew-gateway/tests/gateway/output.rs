@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use curlew_gateway::GatewayConfig;
-use curlew_protocol::frame::{ClientFrame, ServerFrame};
+use curlew_protocol::frame::{ClientFrame, JoinQuery, ServerFrame};
 use curlew_protocol::link::LinkResponse;
 use curlew_types::{Payload, Seq};
 use rand::distr::{Alphanumeric, SampleString};
@@ -371,6 +371,33 @@ fn one_callers_unanswered_calls_leave_a_part_of_the_request_pool_to_the_others()
         assert_eq!(harness.simulation.read_transcript(1, 50), ["result 0"]);
         assert_eq!(harness.simulation.read_transcript(0, 0), vec!["result 0"; admitted_count]);
     }
+}
+
+#[test]
+fn one_callers_unanswered_joins_leave_a_part_of_the_request_pool_to_the_others() {
+    const CLIENT_COUNT: usize = 60;
+    let mut harness = start_harness(CLIENT_COUNT);
+    (1..CLIENT_COUNT)
+        .for_each(|index| harness.simulation.reconnect(index, Some(create_token("holder", &[]))));
+    harness.run_for_ms(20);
+    let mut admitted_counts = Vec::new();
+    for id in 1..=2 {
+        harness.simulation.cluster.nodes.iter_mut().for_each(|node| node.is_busy = true);
+        for index in 1..CLIENT_COUNT {
+            let query =
+                JoinQuery { name: "readSeq".into(), args: to_payload(json!({ "text": "x".repeat(50_000) })) };
+            let frame = ClientFrame::Join { id, rooms: vec!["a".into()], query: Some(query), after: None };
+            harness.simulation.send(index, frame);
+        }
+        send_query(&mut harness, 0);
+        harness.simulation.run_for_ms(5);
+        harness.simulation.cluster.nodes.iter_mut().for_each(|node| node.is_busy = false);
+        assert_eq!(harness.simulation.read_transcript(0, 50), ["result 0"]);
+        let lines = harness.simulation.clients[1..].iter_mut().flat_map(|client| client.take_transcript());
+        admitted_counts.push(lines.filter(|line| line.starts_with("joined")).count());
+    }
+    assert!(admitted_counts[0] * 50_000 > POOL_BYTES / 2, "{admitted_counts:?} joins");
+    assert_eq!(admitted_counts[0], admitted_counts[1]);
 }
 
 #[test]
