@@ -12,8 +12,14 @@ before each further read, for as long as its connection lasts, or gets 429. HTTP
 of them serve one request each, so that idle ones do not keep new clients and WebSocket handshakes out. A body is now reserved before it is copied,
 and stays reserved while its arguments wait for the shard. With 8,000 unfinished heads the node peaked at 142 MiB.
 
-**Cost.** A body of 4 MiB takes 256 reads. A node of up to 3 GiB holds 4,096 HTTP connections, and one of 16 GiB about 21,800. One caller can still
-hold all of them with slow bodies, as it could hold all descriptors: connections have no share for each caller.
+**Cost.** A body of 4 MiB takes 256 reads. A node of up to 3 GiB holds 4,096 HTTP connections, and one of 16 GiB about 21,800.
+
+**A regression of that fix.** An independent model tester of the fix opened 4,200 connections from one address, without a token. With unsent bodies
+they kept every new connection, `/readyz` included, waiting for 29 s, and with no bytes at all on a TLS port for 8 s. 0.4.0 answered in 8 ms. At its
+limit the gateway only stopped accepting. It now closes connections of the last quarter that are over 1 s old and wait for their clients, from the
+addresses that have the most. That quarter is counted by itself, so that a burst of connections does not make all of them short-lived, and three
+quarters of a burst of TLS handshakes are never evicted. A full listen queue still delays a new client, by about 1 s for each quarter of the limit.
+`limits::slow_bodies_at_the_connection_limit_are_evicted_from_the_address_that_holds_the_most` shows it.
 
 **Tests.** `limits::large_heads_count_against_the_input_pool_while_their_connections_last` and
 `limits::idle_http_connections_are_limited_and_leave_room_for_requests_and_websockets`.

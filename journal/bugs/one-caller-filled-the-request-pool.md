@@ -10,7 +10,10 @@ connections.
 **Fix.** While over a quarter of the pool is in use, each call is charged to its caller, who may hold three times what stays free. One caller so
 reaches about four fifths. Charging every call was rejected, because it would add two hash lookups to each call of a gateway without a backlog.
 
-**Cost.** A single caller is refused somewhat earlier. Joins are not charged, so one caller's many connections can still fill the pool with the
-arguments of joins' queries.
+**Cost.** A single caller is refused somewhat earlier.
 
-**Test.** `output::one_callers_unanswered_calls_leave_a_part_of_the_request_pool_to_the_others`.
+**Joins.** The first fix did not charge them, so one caller's many connections could still fill the pool with the arguments of joins' queries. An
+independent model tester of the fix showed that in the gateway's model, and they now count in the same share.
+
+**Tests.** `output::one_callers_unanswered_calls_leave_a_part_of_the_request_pool_to_the_others` and
+`output::one_callers_unanswered_joins_leave_a_part_of_the_request_pool_to_the_others`.

@@ -34,6 +34,15 @@ Large messages are split into parts from their end, so that frames with differen
 query can get `overloaded` after it has run, and a mutation's result can close its connection. The shards together can hold almost twice the pool.
 A reset carries no error, because the connection is usually inside a frame.
 
+**Two regressions of that fix.** An independent model tester of the fix checked every byte of mixed events, results and replies, with the TypeScript
+clients of both releases and with event streams, plain and over TLS, at 1 MB/s and up, and found no wrong or missing one. It found these:
+
+- One burst of 800 KB reset 590 of 1,500 TLS listeners that read steadily, and none on 0.4.0. Each blocked socket held 64 KiB of records, so 1,024
+  filled a pool of 64 MiB. A socket now encrypts one record of 16 KiB at a time, which takes four times as many system calls for large TLS output.
+  `server::socket::tests` shows it. Enough slow listeners still fill the pool, and are then reset: that is its purpose.
+- With four gateway threads, a prompt reader of eight results of 4 MB got `overloaded` for a quarter of them, and for none on 0.4.0. A mailbox had
+  only its shard's part of the pool. It now borrows the other shards' unused parts, as the outboxes do, and `server::mailbox::tests` shows it.
+
 **Open.** The first 16 KiB of each connection's input, rooms and watches count against no pool, and the limit on WebSockets follows the descriptors.
 A limit by memory would have to assume about 80 KiB for each, and would refuse most of the idle connections that a gateway holds today. An allowance
 that shrinks with the number of connections would move ordinary listeners' rooms into a pool that is too small for them. Neither was built.

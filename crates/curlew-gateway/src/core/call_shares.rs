@@ -30,9 +30,9 @@ impl CallShares {
     /// Fails if the caller `auth` has its share of a pool of `limit_bytes`, in which a further request would make
     /// `used_bytes`.
     pub fn check_share(&self, auth: &Auth, used_bytes: usize, limit_bytes: usize) -> Result<(), CallError> {
+        let get_own_bytes = || self.bytes_by_caller.get(auth.get_caller()).copied().unwrap_or(0);
         if is_charged(auth, used_bytes, limit_bytes)
-            && let Some(&own_bytes) = self.bytes_by_caller.get(auth.get_caller())
-            && !is_within_share(own_bytes, used_bytes, limit_bytes)
+            && !is_within_share(get_own_bytes(), used_bytes, limit_bytes)
         {
             let message = "too many of the caller's requests await an answer; retry";
             return Err(CallError::system(SystemCode::Overloaded, message));

@@ -381,12 +381,14 @@ fn one_callers_unanswered_joins_leave_a_part_of_the_request_pool_to_the_others()
         .for_each(|index| harness.simulation.reconnect(index, Some(create_token("holder", &[]))));
     harness.run_for_ms(20);
     let mut admitted_counts = Vec::new();
-    for id in 1..=2 {
+    for _ in 0..2 {
         harness.simulation.cluster.nodes.iter_mut().for_each(|node| node.is_busy = true);
         for index in 1..CLIENT_COUNT {
             let query =
                 JoinQuery { name: "readSeq".into(), args: to_payload(json!({ "text": "x".repeat(50_000) })) };
-            let frame = ClientFrame::Join { id, rooms: vec!["a".into()], query: Some(query), after: None };
+            let rooms = vec!["a".into()];
+            let id = harness.simulation.register_join(index, &rooms);
+            let frame = ClientFrame::Join { id, rooms, query: Some(query), after: None };
             harness.simulation.send(index, frame);
         }
         send_query(&mut harness, 0);
