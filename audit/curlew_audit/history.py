@@ -44,6 +44,14 @@ class Attempt:
         return error
 
     @property
+    def is_keyed_refusal(self) -> bool:
+        """Whether it was refused for good, and has the outcome `unknown` only because of its idempotency key."""
+        is_refused = self.http_status is not None and 400 <= self.http_status < 429 and "seq" not in self.response
+        # These two are `unknown` also for a call that has committed.
+        may_have_committed = self.http_status == 401 or self.error.get("code") == "call_expired"
+        return self.has_idempotency_key and is_refused and not may_have_committed
+
+    @property
     def head(self) -> JsonObject | None:
         """The journal position and nonce that a result or an application's rejection reveals."""
         if (self.error.get("source"), self.error.get("code")) == ("system", "overloaded"):

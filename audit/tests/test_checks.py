@@ -180,6 +180,10 @@ def refuse_retry(history: History, code: str, outcome: str) -> None:
     history.attempts.append(replace(history.attempts[TRANSFER], sent_s=8, response=create_error(code, outcome)))
 
 
+def refuse_keyed_attempt(attempt: Attempt) -> None:
+    vars(attempt).update(response=create_error("access_denied", "unknown"), http_status=403, has_idempotency_key=True)
+
+
 def commit_abandoned_call_late(history: History) -> None:
     update_attempt(history, TRANSFER, response={}, session_call_id=9)
 
@@ -212,6 +216,7 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("at_most_once", lambda history: repeat_entry(history, 1)),
     ("same_outcome", lambda history: repeat_entry(history, 1)),
     ("no_effect", lambda history: update_attempt(history, TRANSFER, response=UNAVAILABLE, http_status=503)),
+    ("no_effect", lambda history: refuse_keyed_attempt(history.attempts[TRANSFER])),
     ("no_effect", lambda history: history.attempts[REJECTION].args.update(operationId="b")),
     ("session_order", lambda history: update_attempt(history, TRANSFER, session_call_id=9)),
     ("committed_events", lambda history: history.frames[2].body["data"].update(nonce="uncommitted")),
@@ -264,6 +269,7 @@ PLANTED_VIOLATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("record_ends", lambda history: vars(history.record_ends[0]).update(branch_position=2)),
     ("honest_refusal", lambda history: history.retries[0].attempt.error.update(outcome="not_executed")),
     ("honest_refusal", lambda history: replace_response(history.retries[0].attempt, {"seq": 231, "result": 2})),
+    ("honest_refusal", lambda history: refuse_keyed_attempt(history.retries[0].attempt)),
     ("honest_refusal", lambda history: refuse_retry(history, "access_denied", "not_executed")),
     ("refusal_adds_nothing", lambda history: history.logged_subjects.update([REFUSED_SUBJECT])),
     ("refusal_adds_nothing", lambda history: history.guard_attempts[REFUSED_CALL].response.update(seq=200)),

@@ -34,3 +34,19 @@ Sessions needed no change: their clients count the attempts that may run, and th
 `an_attempt_that_is_delayed_past_its_refused_retry_may_commit` holds the first request in the simulated network. The simulator's HTTP clients now take `not_executed` on a retry to cover every attempt,
 in the random runs too, and the planted bug `refuse-retry-for-all-attempts` restores the old rule. `a_paused_procedure_is_refused_and_a_retry_gets_its_stored_outcome` shows both outcomes on real processes.
 Existing tests of the leader's refusals now send the header, and keep their assertions. The audit expects `unknown` for a keyed `access_denied`.
+
+## The console showed `not_executed` for a committed mutation
+
+**Found by** an independent model tester of the fix, which had caused it.
+
+**How it showed.** A TCP balancer closed the console's connection after the commit, and two of three nodes died. Chromium resent the POST by itself, as it does on a reused connection,
+and again with `Curlew-Only-Attempt: true`. The third node answered `unavailable` and `not_executed`, so the console forgot the key. Release 0.4.0 showed `unknown`.
+
+**Cause.** The header also applied to refusals for which nobody had looked for the key's outcome.
+
+**Fix.** With a key, those refusals are `unknown` again, whatever the header says. It still applies to the leader's refusals, which follow that search. `HttpClient` counts its own attempts, so its results stay.
+`refused_attempt_of_a_call_with_a_key_is_unknown_unless_every_attempt_is_refused` now also sends the header.
+
+**Not covered.** If the first copy is delayed, and not committed, when the leader refuses the resend, the header is false and no node can tell. That was read and not run.
+
+The same tester found that two of the audit's checks, `no_effect` and `honest_refusal`, no longer saw a keyed refusal, because they looked for `not_executed`. They now go by its status, and each has a planted violation for it.

@@ -20,3 +20,6 @@ The busiest subject still shortens its own window, as documented. A bounded memo
 **Cost.** Adding or removing a fingerprint takes about seven tree writes in place of two, which was not timed. Each subject with fingerprints counts for 96 bytes of the budget.
 
 **Tests.** `one_subjects_keys_evict_only_its_own_fingerprints_from_cluster_version_2_on`, which also replays both versions' batches, and `a_subjects_fingerprint_expires_24_hours_after_its_commit`.
+
+An independent model tester of the fix found nothing. Four subjects' keys from release 0.4.0, from a cluster of both releases and from after the finalization stayed refused through 102,400 keys of a fifth subject,
+a wiped node, a full restart, and restores from a backup and from an archive, with equal hashes.

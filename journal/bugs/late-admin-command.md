@@ -33,3 +33,11 @@ once a voter had returned. The operator was told `not_executed`. A leader now re
 **Cost.** A command is refused with `unavailable`, and retried by the command line, if a node takes over 5 s to start it. A clock that is over 5 s wrong costs one more round trip.
 
 **Tests.** `a_command_that_arrives_long_after_its_link_opened_is_refused` and `command_whose_send_time_is_seconds_away_is_refused`.
+
+## A clock that was ahead hid the delay
+
+An independent model tester of the fix set the operator's clock 25 s ahead, and paused the addressed node for as long. `member remove` failed, and ran 22 s later, because the two errors cancelled.
+
+`HttpClient` now sends a command with the time 0 until its endpoint has reported its own. That attempt cannot run, and the next one has a time that is never ahead of the gateway's.
+Reading the time from a status was the alternative, but that is the cluster's time, and not the clock that the gateway compares. It costs one round trip for a process's first command to an endpoint.
+`command_can_run_only_with_a_time_that_its_gateway_has_reported` shows it.

@@ -26,3 +26,15 @@ In its code only 16 bytes or more are, since `not_in_production` must survive `M
 **Cost.** Each `console` line, and each error with a detail for admins, is searched once or twice. That was not timed. Each thread that does so keeps an automaton, whose size is proportional to the variables'.
 
 **Tests.** `curlew-script/tests/interpreter/redaction.rs`.
+
+## Two more leaks
+
+An independent model tester of the fix passed five secrets through 44 kinds of error and `console` line, and replaced the file of variables under load.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Each replacement of the file let one call log and throw its old value. Release 0.4.0 had redacted it. | The search used the node's current variables, and not those that the call had read. | The transaction keeps the variables of its first read, for all of its functions and for the search. |
+| `undefined[secret]`, an unknown field, an unsupported value under such a key, and `JSON.parse(secret)` quoted up to 64 bytes. | QuickJS and Curlew's paths truncate without the marker that the search needs. | Paths and header names use that marker, and the search knows QuickJS's two quotations. |
+
+The tests are `a_value_that_a_call_has_read_is_redacted_after_the_variables_change` and `an_error_that_truncates_a_name_or_a_token_quotes_no_start_of_a_value`.
+A value with quotes or backslashes is still missed after three levels of JSON, and in the partial encoding of `new URL()`. Those are the known issue's uncommon encodings.

@@ -46,7 +46,8 @@ def check_operations(history: History) -> Iterator[Finding]:
             yield Finding("at_most_once", f"{operation_id} committed {len(committed)} times: {committed}")
         # Whatever its outcome says of the call, an attempt with one of these statuses has not run.
         outcomes = [
-            "not_executed" if each.http_status in (429, 503) else each.error.get("outcome") for each in attempts
+            "not_executed" if each.http_status in (429, 503) or each.is_keyed_refusal else each.error.get("outcome")
+            for each in attempts
         ]
         if committed and ("rejected" in outcomes or set(outcomes) == {"not_executed"}):
             yield Finding("no_effect", f"{operation_id} has effects after the outcomes {outcomes}: {committed}")

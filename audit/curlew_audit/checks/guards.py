@@ -21,12 +21,8 @@ def get_refusal_code(attempt: Attempt) -> str | None:
 
 
 def is_final_refusal(attempt: Attempt) -> bool:
-    return attempt.error.get("outcome") == "not_executed" and attempt.error["code"] not in RETRYABLE_CODES
-
-
-def is_keyed_refusal(attempt: Attempt) -> bool:
-    """Says whether `attempt` was refused for good with the outcome `unknown`, which its idempotency key causes."""
-    return attempt.has_idempotency_key and attempt.http_status is not None and 400 <= attempt.http_status < 429
+    is_refused = attempt.error.get("outcome") == "not_executed" or attempt.is_keyed_refusal
+    return is_refused and attempt.error["code"] not in RETRYABLE_CODES
 
 
 def check_withdrawals(history: History) -> Iterator[Finding]:
@@ -46,7 +42,7 @@ def check_retries(history: History) -> Iterator[Finding]:
     for retry in history.retries:
         response = retry.attempt.response
         if is_final_refusal(retry.attempt) or ("seq" in response and response != retry.first_response):
-            yield Finding("honest_refusal", f"a committed call's retry got neither its outcome nor unknown: {retry}")
+            yield Finding("honest_refusal", f"a committed call's retry was refused, or got another outcome: {retry}")
     settled_s: dict[str, float] = {}
     for attempt in history.attempts:
         if attempt.operation_id is not None and "seq" in attempt.response:
@@ -67,7 +63,9 @@ def check_refused_calls(history: History) -> Iterator[Finding]:
         elif attempt.session_call_id is not None and attempt.error.get("code") == "call_skipped":
             # The session's next call has run, after a refusal whose reply was lost.
             continue
-        elif (is_final_refusal(attempt) or is_keyed_refusal(attempt)) and attempt.error["code"] != expected_code:
+        elif (is_final_refusal(attempt) or 400 <= (attempt.http_status or 0) < 429) and attempt.error[
+            "code"
+        ] != expected_code:
             yield Finding("error_codes", f"expected the code {expected_code}: {attempt}")
 
 

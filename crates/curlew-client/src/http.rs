@@ -95,6 +95,8 @@ pub struct HttpClient {
     is_pinned: bool,
     /// The gateway's clock less this host's, from the last refusal of a send time.
     clock_offset_ms: Arc<AtomicI64>,
+    /// The endpoint that has reported `clock_offset_ms`, or `usize::MAX`.
+    clock_endpoint_index: Arc<AtomicUsize>,
     /// What `MAX_TIMEOUT` counts from, if not from the start of each request.
     retry_start: Option<Box<ClockReading>>,
     /// See [`Self::with_unused_key`].
@@ -114,6 +116,8 @@ struct Request<'a> {
     undecided_at: Option<ClockReading>,
     /// Whether it has an idempotency key with which no earlier request may run.
     has_unused_key: bool,
+    /// See [`AdminRequest::is_command`].
+    is_command: bool,
 }
 
 impl Request<'_> {
@@ -149,6 +153,7 @@ impl HttpClient {
             endpoint_index: Arc::default(),
             is_pinned: false,
             clock_offset_ms: Arc::default(),
+            clock_endpoint_index: Arc::new(usize::MAX.into()),
             retry_start: None,
             has_unused_key: false,
         })
@@ -233,6 +238,7 @@ impl HttpClient {
                 .copied()
                 .or_else(|| options.idempotency_key.is_none().then(ClockReading::now)),
             has_unused_key: self.has_unused_key || options.idempotency_key.is_none(),
+            is_command: false,
         };
         let response = self.send_with_retries(&request).await.and_then(|response| match response {
             Response::Success(body) => {
@@ -281,6 +287,7 @@ impl HttpClient {
                 || matches!(request, AdminRequest::Verify {} | AdminRequest::GetUpgradeStatus {}),
             undecided_at: None,
             has_unused_key: false,
+            is_command: request.is_command(),
         };
         let response = self.send_with_retries(&request).await?;
         decode_response(self.get_current_url(), response)
@@ -312,6 +319,7 @@ impl HttpClient {
             is_idempotent: true,
             undecided_at: None,
             has_unused_key: false,
+            is_command: false,
         };
         let response =
             self.send_attempt(index, &request, ClockReading::now(), request.attempt_timeout, false).await?;
@@ -349,13 +357,20 @@ impl HttpClient {
         }
     }
 
-    /// Adopts the gateway's clock if `error` refuses a send time, and returns whether it does.
-    fn correct_clock(&self, error: &CallError) -> bool {
+    /// Adopts the clock of endpoint `index` if its `error` refuses a send time, and returns whether it does.
+    fn correct_clock(&self, index: usize, error: &CallError) -> bool {
         let data = error.data.as_ref().filter(|_| error.system_code() == Some(SystemCode::Unavailable));
         let Some(Ok(SentTimeRefusal { gateway_time_ms })) = data.map(Payload::to_value) else { return false };
         let offset_ms = gateway_time_ms.wrapping_sub(ClockReading::now().get_unix_time_ms()).cast_signed();
         self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+        self.clock_endpoint_index.store(index, Ordering::Relaxed);
         true
+    }
+
+    /// Returns whether `request` must learn the clock of endpoint `index` before it may run there. If this process's
+    /// clock is ahead, a command that is delayed by as much would pass for a new one.
+    fn needs_gateway_clock(&self, index: usize, request: &Request<'_>) -> bool {
+        request.is_command && self.clock_endpoint_index.load(Ordering::Relaxed) != index
     }
 
     /// Tries the endpoints in turn until the timeout, but only once each if none can be reached.
@@ -380,6 +395,7 @@ impl HttpClient {
                 return report_failure(last_failure.unwrap_or(Err(error)), may_have_run);
             }
             let is_only_attempt = request.has_unused_key && !may_have_run;
+            let needs_clock = self.needs_gateway_clock(index, request);
             let mut result = self.send_attempt(index, request, sent_at, timeout, is_only_attempt).await;
             // A gateway says `unknown` for the call's other attempts, which `may_have_run` covers.
             if let Ok(Response::Failure(error, None)) = &mut result
@@ -394,7 +410,10 @@ impl HttpClient {
                 Ok(Response::Failure(error, None)) => {
                     may_have_run |= error.outcome == ErrorOutcome::Unknown;
                     self.replace_early_token(error);
-                    is_clock_corrected = self.correct_clock(error);
+                    is_clock_corrected = self.correct_clock(index, error);
+                    if needs_clock && is_clock_corrected && Instant::now() < deadline {
+                        continue;
+                    }
                     is_transient(error)
                 }
                 Err(_) => {
@@ -440,8 +459,13 @@ impl HttpClient {
     ) -> Result<Response, HttpError> {
         let base_url = &self.endpoints.urls()[index];
         let client = if is_loopback(base_url) { &self.direct_client } else { &self.proxied_client };
-        let sent_ms =
-            sent_at.get_unix_time_ms().wrapping_add_signed(self.clock_offset_ms.load(Ordering::Relaxed));
+        // The gateway refuses the time 0, and reports its own.
+        let sent_ms = match self.needs_gateway_clock(index, request) {
+            true => 0,
+            false => {
+                sent_at.get_unix_time_ms().wrapping_add_signed(self.clock_offset_ms.load(Ordering::Relaxed))
+            }
+        };
         let mut builder = client
             .request(request.method.clone(), self.endpoints.build_url(index, request.path))
             .headers(request.headers.clone())

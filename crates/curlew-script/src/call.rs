@@ -1,11 +1,11 @@
 //! The state of one running function, and the native functions that the prelude gives it.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::sync::Arc;
+use std::rc::Rc;
 
 use curlew_compiler::{create_generator, descriptions};
 use curlew_types::limits::{MAX_LOG_LINES_PER_CALL, MAX_NESTED_CONTEXT_CALLS};
-use curlew_types::{CallError, Environment, ErrorSource, SystemCode, find_time_zone};
+use curlew_types::{CallError, ErrorSource, SystemCode, find_time_zone};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
@@ -33,8 +33,6 @@ pub(crate) struct Call<'a, 'd, 't> {
     inputs: Option<(Invocation<'a>, &'a Database<'d, 't>)>,
     prelude: OnceCell<Prelude>,
     generator: OnceCell<Box<RefCell<ChaCha20Rng>>>,
-    /// Set once the call reads `ctx.env`.
-    environment: OnceCell<Arc<Environment>>,
     log_line_count: Cell<usize>,
     /// The next lines that are already in the log.
     skipped_line_count: Option<&'a Cell<usize>>,
@@ -56,7 +54,6 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             inputs,
             prelude: OnceCell::new(),
             generator: OnceCell::new(),
-            environment: OnceCell::new(),
             log_line_count: Cell::new(0),
             skipped_line_count: None,
             native_depth: Cell::new(0),
@@ -103,7 +100,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
         // The texts are truncated next, which could leave a part of a secret.
         if let Failure::Refused(error) = &mut failure {
             redact_error(
-                self.host,
+                || self.get_redactor(),
                 error,
                 self.inputs.is_some_and(|(_, database)| database.needs_redaction()),
             );
@@ -188,8 +185,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             Native::GetVariable => {
                 // The variables can change, so a live query that reads one runs again as if it had read the time.
                 get_database()?.get_time_ms();
-                get_database()?.require_redaction();
-                let environment = self.environment.get_or_init(|| self.host.get_environment());
+                let environment = get_database()?.read_environment(|| self.host.get_environment());
                 read_text(&arguments.get(0), "a variable's name", |name| {
                     Ok(create_optional_string(environment.get_variable(name))?)
                 })?
@@ -200,6 +196,10 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             Native::SignToken => cryptography::sign_token(scope, arguments)?,
             Native::WriteLog => self.write_log(arguments).map(|()| scope.create_undefined())?,
         })
+    }
+
+    fn get_redactor(&self) -> Rc<Redactor> {
+        Redactor::from_host(self.host, self.inputs.and_then(|(_, database)| database.get_environment()))
     }
 
     fn get_generator(&self) -> &RefCell<ChaCha20Rng> {
@@ -217,7 +217,7 @@ impl<'a, 'd, 't> Call<'a, 'd, 't> {
             count.update(|count| count - 1);
         } else if line_count < MAX_LOG_LINES_PER_CALL {
             let level = LogLevel::from_method_name(&read_message(&arguments.get(0))?);
-            let redactor = Redactor::from_host(self.host);
+            let redactor = self.get_redactor();
             let message =
                 arguments.get(1).read_string(|text| redactor.redact_text(text.unwrap_or_default()))?;
             self.host.write_log(level, self.name, &message);

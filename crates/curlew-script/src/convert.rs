@@ -9,8 +9,6 @@ use crate::failure::Failure;
 
 /// The root of the paths in errors about a handler's result.
 pub(crate) const RESULT_NAME: &str = "result";
-/// The most characters of a property name that an error's path quotes.
-const MAX_PATH_NAME_CHARS: usize = 64;
 
 /// Appends `value` to `output`. An error's path starts with `root_name`.
 pub(crate) fn encode_value(value: &Value<'_>, root_name: &str, output: &mut Vec<u8>) -> Result<(), Failure> {
@@ -38,8 +36,9 @@ impl Property<'_, '_> {
     /// Appends its value.
     #[inline(always)]
     pub(crate) fn append_to(self, output: &mut Vec<u8>) -> Result<(), Box<EncodeError>> {
-        encode_nested(self.value, self.depth, output)
-            .map_err(|error| error.prepend_path(&format!(".{:.MAX_PATH_NAME_CHARS$}", self.name)))
+        encode_nested(self.value, self.depth, output).map_err(|error| {
+            error.prepend_path(&format!(".{}", curlew_types::TypeError::format_field_name(self.name)))
+        })
     }
 }
 

@@ -4,10 +4,11 @@
 //! arguments before it borrows the transaction. Decoding runs none of the application's code.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::sync::Arc;
 
 use curlew_compiler::descriptions::write_task;
 use curlew_state::{ScanOptions, ScheduleOptions, Transaction};
-use curlew_types::{Auth, Catalog, ColumnValues, Payload, RowInput, TableSchema, msgpack};
+use curlew_types::{Auth, Catalog, ColumnValues, Environment, Payload, RowInput, TableSchema, msgpack};
 
 use crate::bindings::{Bindings, Declaration, TableBinding};
 use crate::convert::{RESULT_NAME, encode_value, read_text};
@@ -128,8 +129,12 @@ impl<'d, 't> Database<'d, 't> {
         self.transaction.borrow().mark_random();
     }
 
-    pub(crate) fn require_redaction(&self) {
-        self.transaction.borrow().require_redaction();
+    pub(crate) fn read_environment(&self, load: impl FnOnce() -> Arc<Environment>) -> Arc<Environment> {
+        self.transaction.borrow().read_environment(load)
+    }
+
+    pub(crate) fn get_environment(&self) -> Option<Arc<Environment>> {
+        self.transaction.borrow().get_environment()
     }
 
     pub(crate) fn needs_redaction(&self) -> bool {

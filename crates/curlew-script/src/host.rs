@@ -40,7 +40,7 @@ pub trait Host {
     /// limited in number and length. `message` is the application's text, and may hold control characters.
     fn write_log(&self, level: LogLevel, source: &str, message: &str);
 
-    /// Returns the current variables of `ctx.env`. A function reads them at most once, apart from redaction.
+    /// Returns the current variables of `ctx.env`. A transaction reads them at most once, apart from redaction.
     fn get_environment(&self) -> Arc<Environment> {
         Arc::default()
     }

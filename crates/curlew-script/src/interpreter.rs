@@ -20,7 +20,7 @@ use crate::compiled::{Compiler, FunctionReport, MAX_LOADED_BUNDLES, explain_prog
 use crate::engines::{Engines, Services};
 use crate::host::HostWithoutWaits;
 use crate::invocation::{CallContext, EngineChoice, Entry, Invocation, Run};
-use crate::redaction::redact_error;
+use crate::redaction::{Redactor, redact_error};
 
 const CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
 /// The time for all calls of [`Interpreter::run_with_shared_limit`]. It leaves some after one that reaches its own limit.
@@ -356,7 +356,8 @@ impl Interpreter {
     #[inline]
     fn redact_result(&self, transaction: &Transaction<'_>, mut result: CallResult) -> CallResult {
         if let Err(error) = &mut result {
-            redact_error(&*self.services.host, error, transaction.needs_redaction());
+            let get_redactor = || Redactor::from_host(&*self.services.host, transaction.get_environment());
+            redact_error(get_redactor, error, transaction.needs_redaction());
         }
         result
     }

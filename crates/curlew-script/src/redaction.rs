@@ -23,6 +23,8 @@ const MIN_VALUE_BYTES: usize = 8;
 const MIN_PART_BYTES: usize = 16;
 /// What follows a string that a type error has truncated.
 const TRUNCATION_MARKER: &str = "\"...";
+/// What precedes the start of a name or of a JSON token in an error of QuickJS. An apostrophe ends it.
+const ENGINE_QUOTATION_STARTS: [&str; 2] = ["property '", "unexpected token: '"];
 /// Escaping makes a quotation at most this long.
 const MAX_QUOTATION_BYTES: usize = 8 * MAX_QUOTED_BYTES;
 
@@ -44,9 +46,9 @@ pub(crate) struct Redactor {
 }
 
 impl Redactor {
-    /// Returns the redactor of the current variables of `host`.
-    pub(crate) fn from_host(host: &dyn Host) -> Rc<Self> {
-        let environment = host.get_environment();
+    /// Returns the redactor of the `read_variables` of a transaction, or without those of the current ones of `host`.
+    pub(crate) fn from_host(host: &dyn Host, read_variables: Option<Arc<Environment>>) -> Rc<Self> {
+        let environment = read_variables.unwrap_or_else(|| host.get_environment());
         let last = LAST_REDACTOR.take().filter(|last| last.environment == environment);
         let redactor = last.unwrap_or_else(|| Rc::new(Self::new(environment)));
         LAST_REDACTOR.set(Some(Rc::clone(&redactor)));
@@ -118,7 +120,7 @@ impl Redactor {
         let mut matches = Vec::from_iter(searcher.find_overlapping_iter(text).filter_map(|found| {
             let pattern = &self.patterns[found.pattern()];
             let length = match pattern.is_prefix {
-                true => measure_truncated_quotation(&text[found.start()..])?,
+                true => measure_truncated_quotation(text.split_at(found.start()))?,
                 false => found.len(),
             };
             (found.start() < end && length >= min_match_bytes).then_some((found.start(), length, pattern))
@@ -138,9 +140,13 @@ impl Redactor {
     }
 }
 
-/// Returns the size of the rest of the quotation in which `text` starts, if that was truncated.
-fn measure_truncated_quotation(text: &str) -> Option<usize> {
-    truncate_text(text, MAX_QUOTATION_BYTES).find(TRUNCATION_MARKER)
+/// Returns the size of the rest of the quotation in which `text` starts after `preceding_text`, if that was truncated.
+fn measure_truncated_quotation((preceding_text, text): (&str, &str)) -> Option<usize> {
+    let text = truncate_text(text, MAX_QUOTATION_BYTES);
+    if ENGINE_QUOTATION_STARTS.iter().any(|start| preceding_text.ends_with(start)) {
+        return Some(text.find("' of ").or_else(|| text.find('\'')).unwrap_or(text.len()));
+    }
+    text.find(TRUNCATION_MARKER)
 }
 
 /// Returns `value` in each encoding that is recognized, and its long lines.
@@ -179,11 +185,15 @@ fn list_forms(value: &str) -> Vec<String> {
 }
 
 /// Redacts what only admins see of `error`, and if `includes_public_parts` also the rest.
-pub(crate) fn redact_error(host: &dyn Host, error: &mut CallError, includes_public_parts: bool) {
+pub(crate) fn redact_error(
+    get_redactor: impl Fn() -> Rc<Redactor>,
+    error: &mut CallError,
+    includes_public_parts: bool,
+) {
     if let Some(text) = &mut error.admin_message {
-        *text = Redactor::from_host(host).redact_text(text).into();
+        *text = get_redactor().redact_text(text).into();
     }
     if includes_public_parts {
-        Redactor::from_host(host).redact_public_parts(error);
+        get_redactor().redact_public_parts(error);
     }
 }

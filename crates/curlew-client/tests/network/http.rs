@@ -174,6 +174,18 @@ async fn clock_skew_costs_one_attempt_even_after_a_lost_response() {
     }
 }
 
+/// With a clock that is ahead, a delayed command would look new. So the first attempt must be one that no gateway runs.
+#[tokio::test]
+async fn command_can_run_only_with_a_time_that_its_gateway_has_reported() {
+    let (client, requests) = start_servers(&[Behaviour::CheckSentTime(0); 2]).await;
+    for (index, expected_request_count) in [(0, 2), (0, 1), (1, 2)] {
+        client.select_endpoint(index);
+        let request = AdminRequest::RemoveMember { name: "n2".into() };
+        client.send_admin::<serde_json::Value>(&request).await.unwrap();
+        assert_eq!(std::mem::take(&mut *requests.lock().unwrap()).len(), expected_request_count);
+    }
+}
+
 #[tokio::test]
 async fn no_attempt_is_sent_once_the_outcome_may_have_expired() {
     // The first call is too old from its start, and the second becomes so during its backoff.

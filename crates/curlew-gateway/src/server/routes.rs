@@ -349,12 +349,12 @@ impl Router {
     ) -> Result<Response<Bytes>, CallError> {
         let (head, incoming) = request.into_parts();
         let arrived_ms = read_unix_time_ms();
-        // Another attempt with the same key may run. The refusals that still say `not_executed` are those that every
-        // attempt of the request gets.
+        // Only the leader can tell whether the key has an outcome. Even a request that says it is the only attempt may
+        // be a browser's or a proxy's resend. The refusals that still say `not_executed` are those that every attempt gets.
         let options = read_call_options(&head.headers);
-        let may_have_other_attempt = head.headers.contains_key("Idempotency-Key") && !options.is_only_attempt;
+        let has_key = head.headers.contains_key("Idempotency-Key");
         let refuse_attempt = |error| {
-            if may_have_other_attempt { CallError { outcome: ErrorOutcome::Unknown, ..error } } else { error }
+            if has_key { CallError { outcome: ErrorOutcome::Unknown, ..error } } else { error }
         };
         let (auth, refusal) =
             self.authenticate_caller(client, &head.headers).await.map_err(refuse_attempt)?;
@@ -397,6 +397,9 @@ impl Router {
         let mode = CallMode::Any { call_id, fingerprint, after, epoch: Epoch::default(), sent_ms: 0 };
         let call = Call { auth, name: name.into(), arguments, mode, refusal };
         let (result, cursor) = self.forward_call(call, options, client, input_age).await;
+        let result = result.map_err(|error| {
+            if cursor.is_none() && error.is_admission_refusal() { refuse_attempt(error) } else { error }
+        });
         let response = create_call_response(result.map_err(add_random_retry_hint), cursor, is_admin);
         reserve_response(&self.response_pool, response, caller)
     }

@@ -85,9 +85,14 @@ fn invalid_requests_get_clear_errors_and_change_nothing() {
 fn refused_attempt_of_a_call_with_a_key_is_unknown_unless_every_attempt_is_refused() {
     let gateway = TestGateway::start(|config| config.queue_bytes = 100_000);
     let expect_refusal = |header: (&str, &str), body: &str, code: &str, keyed_outcome: &str| {
-        for (key_header, outcome) in [("Idempotency-Key", keyed_outcome), ("Other", "not_executed")] {
-            let response =
-                gateway.send_request("POST /v1/call/emit", &[header, (key_header, "key")], body.as_bytes());
+        // A browser or a proxy can resend a request that has committed, with all of its headers.
+        for (key_header, is_only_attempt, outcome) in [
+            ("Idempotency-Key", "false", keyed_outcome),
+            ("Idempotency-Key", "true", keyed_outcome),
+            ("Other", "false", "not_executed"),
+        ] {
+            let headers = [header, (key_header, "key"), ("Curlew-Only-Attempt", is_only_attempt)];
+            let response = gateway.send_request("POST /v1/call/emit", &headers, body.as_bytes());
             let error = &response.into_json().1["error"];
             assert_eq!((error["code"].as_str(), error["outcome"].as_str()), (Some(code), Some(outcome)));
         }

@@ -94,6 +94,7 @@ impl CompiledEngine {
         logged_line_count: &Cell<usize>,
     ) -> Option<CallResult> {
         let machine = self.machine.as_mut()?;
+        let environment = transaction.get_environment();
         let run_all = || {
             let mut result = Payload::NULL;
             for entry in entries {
@@ -106,7 +107,7 @@ impl CompiledEngine {
                     is_overdue: &|| host.read_clock() > deadline,
                     write_log: &|method, message| {
                         logged_line_count.update(|count| count + 1);
-                        let message = Redactor::from_host(host).redact_text(message);
+                        let message = Redactor::from_host(host, environment.clone()).redact_text(message);
                         host.write_log(LogLevel::from_method_name(method), invocation.name, &message);
                     },
                 };

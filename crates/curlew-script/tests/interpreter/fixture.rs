@@ -17,7 +17,7 @@ use curlew_types::{
 pub const START_TIME_MS: u64 = 1_700_000_000_000;
 
 /// A host whose clock advances by `clock_step` whenever it is read, so that no test depends on real time. It also
-/// advances by an hour when the application logs `expire`.
+/// advances by an hour when the application logs `expire`. Its variables are removed when the application logs `rotate`.
 #[derive(Clone, Default)]
 pub struct FakeHost {
     pub clock: Rc<Cell<Duration>>,
@@ -38,6 +38,9 @@ impl Host for FakeHost {
     fn write_log(&self, level: LogLevel, source: &str, message: &str) {
         if message == "expire" {
             self.clock.set(self.clock.get() + Duration::from_secs(3600));
+        }
+        if message == "rotate" {
+            self.environment.take();
         }
         self.log.borrow_mut().push(format!("{level:?} {source}: {message}"));
     }

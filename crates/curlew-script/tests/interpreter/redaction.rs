@@ -31,6 +31,7 @@ fn deploy_mutation(options: &str) -> Fixture {
         ("TOKEN", TOKEN),
         ("URL", &url),
         ("PEM", &certificate),
+        ("PADDED", "Qx7aB3dE5fG7hJ9kL1mN3pQ5rS7tU9vW1xY3zA5bC7d="),
         ("MODE", "production"),
         ("PORT", "80"),
     ];
@@ -112,6 +113,38 @@ fn a_type_error_quotes_no_start_of_a_value() {
     ] {
         let message = read_error(options, &format!("Bearer {TOKEN}")).admin_message.unwrap();
         assert!(message.contains(r#"got string "Bearer [env.TOKEN]"..."#), "{message}");
+    }
+}
+
+#[test]
+fn an_error_that_truncates_a_name_or_a_token_quotes_no_start_of_a_value() {
+    for statement in [
+        "undefined[value]",
+        "null[value] = 1",
+        "JSON.parse(value)",
+        "ctx.db.insert(rows, { id: 1, [value]: 1 })",
+        "return { [value]: () => 1 }",
+    ] {
+        for name in ["TOKEN", "PEM", "URL", "PADDED"] {
+            let options = format!("handler(ctx) {{ const value = ctx.env.{name}; {statement}; }}");
+            let message = read_error(&options, "").admin_message.unwrap();
+            assert!(!message.contains("Qx7") && !message.contains("tok_"), "{statement}: {message}");
+        }
+    }
+}
+
+#[test]
+fn a_value_that_a_call_has_read_is_redacted_after_the_variables_change() {
+    let rotate = "const token = ctx.env.TOKEN; console.log('rotate');";
+    let throw = "console.log(token); throw new AppError('failed', token);";
+    for options in [
+        format!("handler(ctx) {{ {rotate} {throw} }}"),
+        format!("access(ctx) {{ {rotate} return true; }}, handler(ctx, {{ text: token }}) {{ {throw} }}"),
+    ] {
+        let mut fixture = deploy_mutation(&options);
+        let error = fixture.call("run", &json!({ "text": TOKEN }).to_string()).unwrap_err();
+        assert_eq!(&*error.message, "[env.TOKEN]");
+        assert_eq!(fixture.host.log.take(), ["Info run: rotate", "Info run: [env.TOKEN]"]);
     }
 }
 

@@ -21,7 +21,9 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use curlew_btree::{Direction, FoundValues, KeyRange};
-use curlew_types::{CallError, CallResult, Catalog, Payload, RESERVED_PREFIX, Seq, SystemCode, TypeError};
+use curlew_types::{
+    CallError, CallResult, Catalog, Environment, Payload, RESERVED_PREFIX, Seq, SystemCode, TypeError,
+};
 
 pub use actions::ActionInputs;
 use buffers::{BorrowedBuffers, Buffers};
@@ -55,6 +57,8 @@ pub struct Transaction<'a> {
     is_admin: bool,
     /// See [`Self::require_redaction`].
     needs_redaction: std::cell::Cell<bool>,
+    /// See [`Self::read_environment`].
+    environment: std::cell::OnceCell<Arc<Environment>>,
     /// The part of the overlay's growth that revocations cause.
     revocation_bytes: i64,
 }
@@ -166,6 +170,7 @@ impl<'a> Transaction<'a> {
             may_catch_up: false,
             is_admin: false,
             needs_redaction: false.into(),
+            environment: Default::default(),
             revocation_bytes: 0,
         }
     }
@@ -223,6 +228,18 @@ impl<'a> Transaction<'a> {
     /// Returns whether [`Self::require_redaction`] was called.
     pub fn needs_redaction(&self) -> bool {
         self.needs_redaction.get()
+    }
+
+    /// Returns the variables of `ctx.env`, which `load` gives at the first read. The node's may change at any time, so the
+    /// transaction keeps those whose values its functions hold.
+    pub fn read_environment(&self, load: impl FnOnce() -> Arc<Environment>) -> Arc<Environment> {
+        self.require_redaction();
+        Arc::clone(self.environment.get_or_init(load))
+    }
+
+    /// Returns the variables that [`Self::read_environment`] has loaded, if it was called.
+    pub fn get_environment(&self) -> Option<Arc<Environment>> {
+        self.environment.get().cloned()
     }
 
     /// Sets whether the caller is an admin, whom other callers' stored results never stop.

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::type_error::quote_text;
 use crate::CallError;
-use crate::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES, MAX_QUOTED_BYTES};
+use crate::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES};
 
 /// Pairs of a lower-case name and a value, in their order. A name may repeat.
 pub type Headers = Vec<(String, String)>;
@@ -112,9 +113,9 @@ pub fn is_token(text: &str) -> bool {
 pub fn check_outgoing_message(headers: &Headers, body: &[u8]) -> Result<(), String> {
     for (name, value) in headers {
         if !is_token(name) || RESERVED_HEADERS.contains(&&**name) {
-            return Err(format!("the header name \"{name:.MAX_QUOTED_BYTES$}\" is invalid or reserved"));
+            return Err(format!("the header name {} is invalid or reserved", quote_text(name)));
         } else if value.contains(|character: char| character.is_ascii_control() && character != '\t') {
-            return Err(format!("the value of the header {name:.MAX_QUOTED_BYTES$} has a control character"));
+            return Err(format!("the value of the header {} has a control character", quote_text(name)));
         }
     }
     match (count_header_bytes(headers), body.len()) {

@@ -61,7 +61,12 @@ impl TypeError {
     #[cold]
     #[must_use]
     pub fn in_field(self, name: &str) -> Self {
-        self.prepend_segment(&name[..name.floor_char_boundary(MAX_QUOTED_BYTES)].escape_debug().to_string())
+        self.prepend_segment(&Self::format_field_name(name))
+    }
+
+    /// Returns `name` as a segment of a path. A long one is truncated and quoted.
+    pub fn format_field_name(name: &str) -> String {
+        if name.len() <= MAX_QUOTED_BYTES { name.escape_debug().to_string() } else { quote_text(name) }
     }
 
     #[cold]
@@ -97,6 +102,12 @@ impl From<ValueError> for TypeError {
     }
 }
 
+/// Returns the start of `text` in quotes. `...` follows if it is truncated, by which redaction finds the start of a secret.
+pub(super) fn quote_text(text: &str) -> String {
+    let start = &text[..text.floor_char_boundary(MAX_QUOTED_BYTES)];
+    format!("{start:?}{}", if start.len() < text.len() { "..." } else { "" })
+}
+
 /// Returns the kind of `token` and the start of its value.
 fn describe_token(token: Token<'_>) -> String {
     match token {
@@ -105,8 +116,7 @@ fn describe_token(token: Token<'_>) -> String {
         Token::Int(value) => format!("number {value}"),
         Token::BigInt(value) => format!("bigint {value}"),
         Token::Float(value) => format!("number {value:?}"),
-        Token::Str(value) if value.len() <= MAX_QUOTED_BYTES => format!("string {value:?}"),
-        Token::Str(value) => format!("string {:?}...", &value[..value.floor_char_boundary(MAX_QUOTED_BYTES)]),
+        Token::Str(value) => format!("string {}", quote_text(value)),
         Token::Bin(value) => format!("bytes of length {}", value.len()),
         Token::Array(length) => format!("array of length {length}"),
         Token::Map(_) => "object".into(),
