@@ -28,11 +28,16 @@ The new differential test, and 40 programs written after reading rolldown's link
 
 ## Cost
 
-Unused code stays in the bundle, and its top level runs. With eight popular packages the bundle grows from 1.07 to 2.52 MB, and the dispatch example's from 39 to 45 KB, comments included.
-A `require` of a Node module in a branch that `process.env.NODE_ENV` disables now fails the deploy.
+The application's unused code stays in the bundle, and its top level runs. The dispatch example's grows from 39 to 45 KB, comments included.
+At first that held for packages too, which [broke some of them](unused-package-code.md).
 `--explain` no longer names `Object.defineProperty`, whose other uses bail out. A stored bundle keeps its mistakes until the application is deployed again.
 
 **Tests.** `differential::bundled_programs_agree_with_tsc_and_node_in_both_engines` and `bundling::*` of `curlew-script`.
+
+## The test of the fix
+
+An independent model tester of the fix compared it with 0.4.0 on 64 uses of npm packages, 83 small programs with enums, namespaces, classes and CommonJS, the guide's recipes, and a rolling upgrade with a stored bundle.
+It found [one regression](unused-package-code.md), and no wrong value. An enum that the top level reads before its declaration, or through a cycle of imports, now fails the deploy, as the output of `tsc` with `isolatedModules` does.
 
 ## What remains
 

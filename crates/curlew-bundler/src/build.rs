@@ -11,6 +11,7 @@ use rolldown_common::{InlineConstOption, OptimizationOption, Output};
 use rolldown_error::{BuildDiagnostic, DiagnosticOptions, EventKind};
 
 use crate::plugin::AliasPlugin;
+use crate::pruning::prune_packages;
 use crate::{Bundle, BundleError};
 
 /// The embedded package's name, which is also the directory of its modules in source maps.
@@ -130,7 +131,7 @@ async fn run_rolldown(
         messages.sort();
         BundleError::InvalidSource { messages, input_files }
     };
-    let mut bundler = Bundler::with_plugins(options, vec![Arc::new(plugin)])
+    let mut bundler = Bundler::with_plugins(options.clone(), vec![Arc::new(plugin.clone())])
         .map_err(|errors| create_error(errors.into_vec(), Vec::new()))?;
     let result = bundler.generate().await;
     let mut input_files: Vec<_> = bundler
@@ -152,6 +153,9 @@ async fn run_rolldown(
             EventKind::UnresolvedImport | EventKind::ToleratedTransform | EventKind::UnsupportedFeatureError
         )
     });
+    if output.warnings.iter().any(is_unresolved_import) && resolves_without_dead_code(options, plugin).await {
+        output.warnings.retain(|warning| !is_unresolved_import(warning));
+    }
     if !output.warnings.is_empty() {
         return Err(create_error(output.warnings, input_files));
     }
@@ -160,8 +164,21 @@ async fn run_rolldown(
         Output::Asset(_) => None,
     });
     let chunk = chunk.expect("one entry without code splitting produces one chunk");
-    let source_map = chunk.map.as_ref().map(|map| map.to_json_string()).unwrap_or_default();
-    Ok(Bundle { code: chunk.code.clone(), source_map, input_files })
+    let (code, map) =
+        prune_packages(chunk, directory).unwrap_or_else(|| (chunk.code.clone(), chunk.map.clone()));
+    Ok(Bundle { code, source_map: map.map(|map| map.to_json_string()).unwrap_or_default(), input_files })
+}
+
+/// Returns whether every import resolves without the dead branches, such as those that `process.env.NODE_ENV` disables.
+/// Only the warnings of this optimizing build are used.
+async fn resolves_without_dead_code(options: BundlerOptions, plugin: AliasPlugin) -> bool {
+    let options = BundlerOptions { treeshake: TreeshakeOptions::Boolean(true), ..options };
+    let Ok(mut bundler) = Bundler::with_plugins(options, vec![Arc::new(plugin)]) else { return false };
+    bundler.generate().await.is_ok_and(|output| !output.warnings.iter().any(is_unresolved_import))
+}
+
+fn is_unresolved_import(warning: &BuildDiagnostic) -> bool {
+    matches!(warning.kind(), EventKind::UnresolvedImport)
 }
 
 fn format_diagnostic(diagnostic: &BuildDiagnostic, directory: &Path) -> String {

@@ -5,6 +5,7 @@ mod lowering;
 mod normalization;
 mod packages;
 mod plugin;
+mod pruning;
 mod views;
 
 use std::path::{Path, PathBuf};

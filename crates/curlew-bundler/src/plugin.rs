@@ -51,7 +51,7 @@ const REQUIRE_TEXT: &str = "mod || (cb((mod = { exports: {} }).exports, mod), cb
 const RETRYING_REQUIRE_TEXT: &str = "mod || (() => { try { cb((mod = { exports: {} }).exports, mod); cb = null; } finally { if (cb) mod = null; } })()";
 
 /// A rolldown plugin that maps import specifiers to module ids, and loads the embedded modules.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct AliasPlugin {
     /// Pairs of a specifier and its module id.
     pub(crate) aliases: Vec<(String, String)>,

@@ -67,3 +67,90 @@ fn a_commonjs_module_without_use_strict_runs_in_sloppy_mode() {
     let result = deploy_with_module("clamp.cjs", module, "{ clamp }", "clamp(9)").call("read", "{}");
     assert_eq!(format_result(result), "5", "known issue: a CommonJS module runs in strict mode");
 }
+
+/// Deploys an application whose query `read` returns `value` of the package `library`, which has `files` and `manifest`.
+fn deploy_with_package(manifest: &str, files: &[(&str, &str)]) -> Fixture {
+    let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::create_empty());
+    let package_directory = directory.path().join("node_modules/library");
+    std::fs::create_dir_all(&package_directory).unwrap();
+    for (name, text) in files.iter().chain(&[("package.json", manifest)]) {
+        std::fs::write(package_directory.join(name), text).unwrap();
+    }
+    let source = "import { query } from '@curlew/server'; import { value } from 'library';
+        export const read = query({ handler: () => value() });";
+    std::fs::write(directory.path().join("app.ts"), source).unwrap();
+    fixture.deploy_directory(directory.path()).unwrap();
+    fixture
+}
+
+const WITHOUT_SIDE_EFFECTS: &str = r#"{ "sideEffects": false }"#;
+
+#[test]
+fn the_unused_parts_of_a_package_do_not_run() {
+    let declarations = "const start = Date.now(); const seed = (time) => [time];
+        export const generator = /* @__PURE__ */ seed(start);
+        export function query() { return generator; } export class Set { static start = start; }";
+    let effects = "export const screen = {}; screen.width = window.innerWidth;";
+    for (manifest, unused) in [("{}", declarations), (WITHOUT_SIDE_EFFECTS, effects)] {
+        let index = "export * from './unused.js'; export const value = () => new Set([1]).size;";
+        let mut fixture = deploy_with_package(manifest, &[("index.js", index), ("unused.js", unused)]);
+        check_result(fixture.call("read", "{}"), "1", unused);
+    }
+}
+
+#[test]
+fn a_package_keeps_the_statements_that_affect_its_used_parts() {
+    let state = ("state.js", "export const list = []; export const value = () => list.length;");
+    let addition = "import { list } from './state.js'; export const add = () => list.push(1); export const size = add();";
+    let importer = "export * from './state.js'; import './other.js';";
+    for (manifest, index, other) in [
+        ("{}", importer, addition),
+        (r#"{ "sideEffects": ["./other.js", "./index.js"] }"#, importer, addition),
+        (WITHOUT_SIDE_EFFECTS, importer, "import { list } from './state.js'; list.push(1);"),
+        (
+            WITHOUT_SIDE_EFFECTS,
+            "export * from './other.js';",
+            &format!("{addition} export const value = () => list.length;"),
+        ),
+        (
+            WITHOUT_SIDE_EFFECTS,
+            &format!("import {{ value }} from './state.js'; {addition} export {{ value }};"),
+            "",
+        ),
+        (
+            WITHOUT_SIDE_EFFECTS,
+            "export { default as value } from './other.js';",
+            &format!("import {{ value }} from './state.js'; {addition} export default value;"),
+        ),
+        ("{}", "const one = 1; export const value = () => eval('one');", ""),
+        ("{}", "export function value() { try { decodeURIComponent('%'); } catch { return 1; } }", ""),
+    ] {
+        let mut fixture = deploy_with_package(manifest, &[state, ("index.js", index), ("other.js", other)]);
+        check_result(fixture.call("read", "{}"), "1", &format!("{manifest} {index} {other}"));
+    }
+}
+
+#[test]
+fn an_error_has_its_location_after_removed_statements() {
+    let index = "/** Unused. */\nexport function other() {\nreturn 1;\n}\nexport function value() {\n  throw new Error('broken');\n}";
+    let error = deploy_with_package("{}", &[("index.js", index)]).call("read", "{}").unwrap_err();
+    assert!(format!("{error:?}").contains("library/index.js:6:"), "{error:?}");
+}
+
+#[test]
+fn a_node_module_may_be_required_in_a_branch_for_development() {
+    let index = "if (process.env.NODE_ENV !== 'production') require('util'); exports.value = () => 1;";
+    check_result(deploy_with_package("{}", &[("index.js", index)]).call("read", "{}"), "1", index);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a call through a module's namespace has no receiver")]
+fn a_function_called_through_a_module_namespace_gets_it_as_this() {
+    let module = "export const rate = 2; export function getRate() { return this?.rate ?? 0; }";
+    let result = deploy_with_module("fees.js", module, "* as fees", "fees.getRate()").call("read", "{}");
+    assert_eq!(
+        format_result(result),
+        "2",
+        "known issue: a call through a module's namespace has no receiver"
+    );
+}
