@@ -258,6 +258,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: cluster time follows the slower of two clocks")]
+    fn cluster_time_continues_when_only_a_correct_and_a_slow_clock_remain() {
+        let mut fixture = ClockFixture::new(3);
+        assert_eq!(fixture.compute_settled_error_ms(&[0, -HOUR_MS, 0]), Some(0));
+        let error_ms = fixture.compute_settled_error_ms(&[0, -HOUR_MS]).unwrap();
+        assert!(error_ms.abs() < 1_000, "known issue: cluster time follows the slower of two clocks");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: cluster time jumps when a third voter returns")]
+    fn a_delay_does_not_end_early_when_a_third_voter_returns() {
+        let mut fixture = ClockFixture::new(3);
+        assert_eq!(fixture.compute_settled_error_ms(&[0, -25_000, 0]), Some(0));
+        let scheduling_error_ms = fixture.compute_settled_error_ms(&[0, -25_000]).unwrap();
+        let step_ms = fixture.compute_error_ms(&[0, -25_000, 0]).unwrap() - scheduling_error_ms;
+        assert!(step_ms < 1_000, "known issue: cluster time jumps when a third voter returns");
+    }
+
+    #[test]
     fn cluster_time_recovers_from_delayed_reports() {
         let mut fixture = ClockFixture::new(3);
         assert_eq!(fixture.compute_settled_error_ms(&[0, -5_000]), Some(-5_000));

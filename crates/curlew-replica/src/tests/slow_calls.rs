@@ -1,5 +1,7 @@
 //! An executor whose worker runs a job only when the test says so.
 
+mod known_issues;
+
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;

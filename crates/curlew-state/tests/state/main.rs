@@ -8,6 +8,7 @@ mod deploys;
 mod failed_tasks;
 mod fixture;
 mod history;
+mod known_times;
 mod model;
 mod outcome_budgets;
 mod outcomes;
