@@ -100,18 +100,20 @@ fn check_unknown_silent_peers_prevent_service(mut cluster: Cluster) {
     }
 }
 
-/// A limit: while its peers are silent, this node has the files, flags and messages of the one in the next test.
+/// While its peers are silent, this node has the files, flags and messages of the one in the next test.
 #[test]
-fn sole_voter_of_another_cluster_with_the_same_names_serves_only_until_most_peers_answer() {
+#[should_panic(expected = "known issue: a node serves the directory of another cluster")]
+fn sole_voter_of_another_cluster_with_the_same_names_does_not_serve() {
     let (other, mut cluster) = (start_sole_voter(), Cluster::start(3, 1));
     cluster.accepts_data_loss = true;
     cluster.isolate(&[0]);
     start_on_foreign_directory(&mut cluster, &other, 0);
-    assert!(cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
+    let has_served = cluster.run_until(seconds(10), |cluster| cluster.is_ready(0));
     cluster.heal();
     assert!(cluster.run_until(seconds(1), |cluster| !cluster.is_ready(0)));
     cluster.isolate(&[0]);
     assert!(!cluster.run_until(seconds(60), |cluster| cluster.is_ready(0)), "it forgot the answers");
+    assert!(!has_served, "known issue: a node serves the directory of another cluster");
 }
 
 #[test]

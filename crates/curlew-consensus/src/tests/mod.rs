@@ -9,6 +9,7 @@ mod foreign_directories;
 mod handovers;
 mod histories;
 mod interrupted_recoveries;
+mod known_issues;
 mod layers;
 mod leaderless_catch_up;
 mod node;

@@ -227,23 +227,29 @@ fn skipped_batch_stops_a_node_unless_it_replays_an_old_entry() {
     assert_eq!(cluster.get_count("state replaced"), 1);
 }
 
-/// A limit of the fault model: the three nodes equal those of a run without the write, which must serve.
+/// The three nodes equal those of a run without the write, which must serve.
 #[test]
-fn old_disk_forms_a_majority_without_a_write_whose_other_copies_are_unreachable() {
+#[should_panic(expected = "known issue: an undetected rollback loses a committed entry")]
+fn old_disk_forms_no_majority_without_a_write_whose_other_copies_are_unreachable() {
     let mut cluster = Cluster::start(5, 1);
     let (_, lost_index) = lose_entries(&mut cluster, 5);
     cluster.run_for(seconds(20));
-    assert!(cluster.get_status(cluster.get_leader()).commit_index < lost_index);
+    assert!(
+        cluster.find_leader().is_none_or(|leader| cluster.get_status(leader).commit_index >= lost_index),
+        "known issue: an undetected rollback loses a committed entry"
+    );
 }
 
-/// A limit of the fault model: the node equals one whose cluster never grew.
+/// The node equals one whose cluster never grew.
 #[test]
-fn former_sole_voter_with_its_old_disk_and_peers_serves_until_a_member_reaches_it() {
+#[should_panic(expected = "known issue: a former sole voter serves its old data")]
+fn former_sole_voter_with_its_old_disk_and_peers_does_not_serve() {
     let (mut cluster, image) = grow_from_one_node();
     cluster.isolate(&[0]);
     cluster.nodes[0].apply_latency = seconds(3600);
     roll_back(&mut cluster, 0, &image);
-    cluster.wait_until("it serves alone", |cluster| cluster.is_ready(0));
+    let has_served = cluster.run_until(seconds(60), |cluster| cluster.is_ready(0));
     cluster.heal();
     assert!(cluster.run_until(seconds(1), |cluster| !cluster.is_ready(0)));
+    assert!(!has_served, "known issue: a former sole voter serves its old data");
 }

@@ -1,5 +1,6 @@
 //! Cursors across restarts of all nodes, and across a rollback of all disks that leaves no trace.
 
+use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use curlew_launcher::LocalCluster;
@@ -133,7 +134,8 @@ fn a_gateway_does_not_continue_its_stream_in_records_that_replaced_its_own() {
 }
 
 #[test]
-fn a_cursor_without_a_branch_resumes_and_cannot_expose_a_rollback() {
+#[should_panic(expected = "known issue: a lost cursor without a branch gets no gap notice")]
+fn a_cursor_without_a_branch_resumes_or_gets_a_gap_notice_after_a_rollback() {
     let (mut cluster, admin) = start_cluster(1);
     let kept_cursor = create_jobs(&admin, 1);
     stop_nodes(&mut cluster);
@@ -145,12 +147,19 @@ fn a_cursor_without_a_branch_resumes_and_cannot_expose_a_rollback() {
     start_nodes(&mut cluster);
     create_jobs(&admin, 20);
 
-    for (cursor, next_job_id) in [(kept_cursor, 2), (lost_cursor, 3)] {
-        // A WebSocket client of release 0.2.0 joins the epoch, the sequence number and the index.
-        let item_cursor = format!("{}-0", cursor.rsplit_once('-').unwrap().0);
-        let mut resumed = admin.open_events(ROOM_QUERY, &[("Last-Event-ID", &item_cursor)]).unwrap();
-        assert_eq!(resumed.read_data()["jobId"], next_job_id);
-    }
+    // A WebSocket client of release 0.2.0 joins the epoch, the sequence number and the index.
+    let [kept_cursor, lost_cursor] =
+        [kept_cursor, lost_cursor].map(|cursor| format!("{}-0", cursor.rsplit_once('-').unwrap().0));
+    let mut resumed = admin.open_events(ROOM_QUERY, &[("Last-Event-ID", &kept_cursor)]).unwrap();
+    assert_eq!(resumed.read_data()["jobId"], 2);
+
+    let request = create_http_client().get(format!("{}/v1/events?{ROOM_QUERY}", cluster.urls()[0]));
+    let request =
+        request.bearer_auth(cluster.mint_admin_token().unwrap()).header("Last-Event-ID", lost_cursor);
+    let mut lines = BufReader::new(request.send().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| line == "event: gap" || line.contains("jobId")).unwrap();
+    assert!(line == "event: gap" || line.contains(r#""jobId":3}"#), "{line}");
+    assert_eq!(line, "event: gap", "known issue: a lost cursor without a branch gets no gap notice");
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! What a forced recovery loses, commits and reports.
+
+use super::add_replica;
+use crate::tests::cluster::seconds;
+use crate::tests::disk_faults::{compact_everywhere, start_cluster};
+use crate::tests::operator::{readmit_member, recover_on, wait_until_sealed};
+use crate::tests::sealing::{commit_on, recover_beside_majority};
+
+#[test]
+#[should_panic(expected = "known issue: lost members commit after the recovery")]
+fn lost_members_commit_nothing_after_a_recovery() {
+    let (mut cluster, [_, old_leader, _]) = recover_beside_majority();
+    let commit_index = cluster.get_status(old_leader).commit_index;
+    cluster.propose(old_leader);
+    cluster.run_for(seconds(5));
+    assert_eq!(
+        cluster.get_status(old_leader).commit_index,
+        commit_index,
+        "known issue: lost members commit after the recovery"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a standby lacks a committed entry")]
+fn standby_failover_keeps_every_committed_entry() {
+    let (mut cluster, [leader, ..]) = start_cluster::<3>();
+    let standby = add_replica(&mut cluster);
+    cluster.isolate(&[standby]);
+    cluster.propose(leader).unwrap();
+    cluster.run_for(seconds(1));
+    let committed_seq = cluster.get_process(leader).state.last_seq;
+    (0..3).for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, standby);
+    let recovered_seq = cluster.get_process(standby).state.last_seq;
+    assert_eq!(recovered_seq, committed_seq, "known issue: a standby lacks a committed entry");
+}
+
+/// The replaced entry can hold a serial key that the majority gave to another row, or a call that it rejected.
+#[test]
+#[should_panic(expected = "known issue: a recovery commits an entry that the majority had replaced")]
+fn recovery_commits_no_entry_that_the_lost_majority_had_replaced() {
+    let (mut cluster, [deposed, majority @ ..]) = start_cluster::<3>();
+    let replaced_seq = cluster.get_process(deposed).state.last_seq + 1;
+    cluster.isolate(&[deposed]);
+    let replaced_index = cluster.propose(deposed).unwrap();
+    commit_on(&mut cluster, &majority, 1);
+    assert!(cluster.get_committed_index() > replaced_index);
+    majority.into_iter().for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, deposed);
+    cluster.run_for(seconds(1));
+    assert_ne!(
+        cluster.get_process(deposed).state.last_seq,
+        replaced_seq,
+        "known issue: a recovery commits an entry that the majority had replaced"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the report lacks the checkpoint's seq")]
+fn recovery_reports_the_seq_of_a_standby_that_has_only_a_checkpoint() {
+    let (mut cluster, [leader, ..]) = start_cluster::<3>();
+    let expected_seq = cluster.get_process(leader).state.last_seq;
+    compact_everywhere(&mut cluster);
+    let standby = add_replica(&mut cluster);
+    assert_eq!(cluster.get_count("checkpoint installed"), 1);
+    (0..3).for_each(|index| cluster.kill(index));
+    recover_on(&mut cluster, standby);
+    assert_eq!(cluster.get_process(standby).state.last_seq, expected_seq);
+    let reported_seq = cluster.recover_report.last_seq.map(|seq| seq.0);
+    assert_eq!(reported_seq, Some(expected_seq), "known issue: the report lacks the checkpoint's seq");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the missing records are not counted")]
+fn readmission_counts_the_missing_records_of_a_compacted_log_that_replaced_the_recovered_tail() {
+    let (mut cluster, [recovered, majority @ ..]) = start_cluster::<3>();
+    cluster.isolate(&[recovered]);
+    (0..4).for_each(|_| _ = cluster.propose(recovered).unwrap());
+    recover_on(&mut cluster, recovered);
+    commit_on(&mut cluster, &majority, 6);
+    compact_everywhere(&mut cluster);
+    commit_on(&mut cluster, &majority, 1);
+    cluster.heal();
+    wait_until_sealed(&mut cluster, &majority);
+    let missing_count = readmit_member(&mut cluster, recovered, majority[0]).unwrap().missing_record_count;
+    assert!(matches!(missing_count, None | Some(7)), "missing_count is {missing_count:?}, expected 7");
+    assert_eq!(missing_count, Some(7), "known issue: the missing records are not counted");
+}
