@@ -84,19 +84,20 @@ pub(crate) fn allow_origin(headers: &mut HeaderMap, origin: HeaderValue) {
     headers.insert(header::VARY, HeaderValue::from_static("Origin"));
 }
 
-pub(crate) fn create_preflight_response(origin: HeaderValue) -> Response<Bytes> {
+/// Allows every header that the preflight `request` names, because an endpoint can read any.
+pub(crate) fn create_preflight_response(origin: HeaderValue, request: &HeaderMap) -> Response<Bytes> {
     let mut response = Response::new(Bytes::new());
     *response.status_mut() = StatusCode::NO_CONTENT;
     allow_origin(response.headers_mut(), origin);
     for (name, value) in [
         (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, PATCH, DELETE"),
-        (
-            header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Cache-Control, Content-Type, Curlew-After, Curlew-Only-Attempt, Curlew-Sent-Ms, Curlew-Upload-Ms, Idempotency-Key, Last-Event-ID",
-        ),
+        (header::VARY, "Origin, Access-Control-Request-Headers"),
         (header::ACCESS_CONTROL_MAX_AGE, "7200"),
     ] {
         response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    for names in request.get_all(header::ACCESS_CONTROL_REQUEST_HEADERS) {
+        response.headers_mut().append(header::ACCESS_CONTROL_ALLOW_HEADERS, names.clone());
     }
     response
 }

@@ -150,7 +150,7 @@ impl Router {
         let mut routed = match cors::check_origin(&self.allowed_origins, &head.headers) {
             Err(error) => Routed::Response(create_error_response(error)),
             Ok(Some(origin)) if head.method == Method::OPTIONS => {
-                Routed::Response(cors::create_preflight_response(origin))
+                Routed::Response(cors::create_preflight_response(origin, &head.headers))
             }
             Ok(origin) => {
                 let admission = self.crash_guard.admit_input(identify_request(&head));

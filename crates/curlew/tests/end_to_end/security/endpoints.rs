@@ -257,6 +257,23 @@ fn only_allowed_origins_reach_any_endpoint() {
 }
 
 #[test]
+fn a_preflight_allows_the_requested_headers_only_for_an_allowed_origin() {
+    const HEADER_NAMES: &str = "authorization,baggage,traceparent,tracestate,x-signature";
+    let cluster = start_cluster_with_flags(1, &["--allow-origin=https://app.example"]);
+    for (origin, expected) in [("https://app.example", Some(HEADER_NAMES)), ("https://other.example", None)] {
+        let request =
+            create_http_client().request(Method::OPTIONS, format!("{}/v1/call/increment", cluster.urls()[0]));
+        let response = request
+            .header("Origin", origin)
+            .header("Access-Control-Request-Headers", HEADER_NAMES)
+            .send()
+            .unwrap();
+        let allowed_names = response.headers().get("Access-Control-Allow-Headers");
+        assert_eq!(allowed_names.map(|names| names.to_str().unwrap()), expected, "{origin}");
+    }
+}
+
+#[test]
 fn a_node_without_the_secret_cannot_join() {
     let mut cluster = start_cluster_with_flags(3, &[]);
     let (caller, other_cluster) = (Caller::new(&cluster.urls()[0]), start_empty_cluster(1));
