@@ -17,6 +17,7 @@ import yaml
 from cluster import BINARY, DIRECTORY, TIMEOUT_S, choose_loopback_host, create_certificates, create_session, wait_until
 from s3_server import BUCKET, run_s3_server
 from test_archive import export_items, wait_for_archive
+from test_archive_epochs import KnownIssueError
 
 ROOT = DIRECTORY.parent
 CHART = ROOT / "charts/curlew"
@@ -174,3 +175,18 @@ def test_the_binary_that_cargo_installs_from_a_git_url_runs_the_demo(tmp_path: P
     finally:
         shutil.rmtree(tmp_path / "target", ignore_errors=True)
     assert_demo_runs(tmp_path / "bin/curlew", tmp_path)
+
+
+@needs_helm
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: an update ignores unready nodes")
+def test_an_update_of_the_chart_deletes_no_node_while_another_is_unready() -> None:
+    """With the policy `Parallel`, the controller deletes a pod although pods with lower indexes are not ready."""
+    resources = render_chart("--is-upgrade")
+    spec = resources["StatefulSet/db"]["spec"]
+    hooks = [item["metadata"].get("annotations", {}).get("helm.sh/hook", "") for item in resources.values()]
+    if not (
+        spec.get("podManagementPolicy") != "Parallel"
+        or spec.get("updateStrategy", {}).get("type") == "OnDelete"
+        or any("pre-upgrade" in hook for hook in hooks)
+    ):
+        raise KnownIssueError("the StatefulSet has a parallel rolling update, and no pre-upgrade hook")

@@ -45,6 +45,7 @@ mod stream_balancing;
 mod stream_moves;
 mod superseded_checkpoint;
 mod unreadable_files;
+mod unusable_members;
 mod wiped_node_and_deposed_leader;
 mod withdrawal_during_switch;
 mod wrong_clock_during_restart;

@@ -1,8 +1,9 @@
-//! Open bugs that refuse a valid time, a stored application or a cursor. Each test asserts the right behaviour.
+//! Open bugs that refuse a valid time, a stored application, a cursor or a command. Each test asserts the right behaviour.
 
 use std::io::{BufRead, BufReader};
 use std::process::Command;
 
+use curlew_protocol::link::{NodeStatus, Role};
 use serde_json::json;
 
 use crate::stored_formats::prepare_node;
@@ -59,4 +60,21 @@ fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
     let mut lines = BufReader::new(request.send().unwrap()).lines().map(Result::unwrap);
     let line = lines.find(|line| line == "event: gap" || line.contains("unknown_epoch")).unwrap();
     assert_eq!(line, "event: gap", "known issue: no gap notice follows a cursor of an abandoned epoch");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the error does not name the seal")]
+fn an_export_from_a_sealed_node_says_that_it_is_sealed() {
+    let (mut cluster, _) = start_cluster(2);
+    cluster.nodes_mut()[1].kill().unwrap();
+    cluster.run_admin_command(["recover", "--accept-data-loss", "--lost=n2"]).unwrap();
+    cluster.wait_for_leader().unwrap();
+    cluster.nodes_mut()[1].start().unwrap();
+    let is_sealed = |status: &NodeStatus| status.role == Role::Sealed;
+    cluster.wait_for_statuses("n2 to be sealed", |statuses| statuses[1].clone().filter(is_sealed)).unwrap();
+    let mut command = cluster.create_command();
+    command.args(["export", "jobs", "--timeout=3s", "--url", &cluster.urls()[1]]);
+    let error = run_failing(command.arg("--secret-file").arg(cluster.secret_file()));
+    assert!(!error.contains("Usage:"), "{error}");
+    assert!(error.contains("sealed"), "known issue: the error does not name the seal: {error}");
 }
