@@ -1,0 +1,157 @@
+"""Open bugs of serial keys after a restore, of the log's readers and retention, and of data that 0.3.0 stored."""
+
+import json
+import shutil
+import signal
+import tarfile
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from cluster import DIRECTORY, Cluster, run_nodes, wait_until
+from known_issues import (
+    check_known_issue,
+    mark_known_issue,
+    poll_condition,
+    run_faulty_ledger,
+    run_plain_ledger,
+    wait_for_nodes,
+)
+from test_archive import create_cluster, parse_lines, run_offline
+
+
+def add_note(cluster: Cluster) -> str:
+    return cluster.run_command("call", "addNote", '{"text": ""}').strip()
+
+
+def create_backup_copies(directory: Path) -> tuple[Path, Path]:
+    with run_plain_ledger(directory) as ledger:
+        add_note(ledger.cluster)
+        ledger.cluster.run_command("backup", directory / "backup")
+    return directory / "backup", shutil.copytree(directory / "backup", directory / "copy")
+
+
+def restore_and_add_note(directory: Path, backup: Path, *flags: str) -> str:
+    with run_nodes(create_cluster(directory, 1)) as cluster:
+        cluster.run_command("restore", backup, *flags)
+        return add_note(cluster)
+
+
+@mark_known_issue
+def test_restores_from_two_copies_of_a_backup_assign_different_serial_keys(tmp_path: Path) -> None:
+    backup, copy = create_backup_copies(tmp_path)
+    keys = [restore_and_add_note(tmp_path / "first", backup), restore_and_add_note(tmp_path / "second", copy)]
+    check_known_issue(keys[0] != keys[1], f"both restored clusters assign the key {keys[0]}")
+
+
+@mark_known_issue
+def test_a_refused_restore_does_not_count_for_serial_blocks(tmp_path: Path) -> None:
+    backup, copy = create_backup_copies(tmp_path)
+    with run_nodes(create_cluster(tmp_path / "first", 2)) as cluster:
+        cluster.stop_node(1, signal.SIGKILL)
+
+        def is_refused() -> bool:
+            result = cluster.try_command("restore", backup, "--timeout=2s")
+            assert result.returncode == 1, result.stderr
+            # On a busy machine, an attempt can time out before its last request.
+            return "n1" in result.stderr or any(backup.glob("restored-*"))
+
+        wait_until(is_refused, "the restore is refused")
+        cluster.start_node(1)
+        cluster.run_command("restore", backup)
+        first_key = add_note(cluster)
+    # The documented value is one more than the number of restores.
+    second_key = restore_and_add_note(tmp_path / "second", copy, "--serial-blocks=2")
+    check_known_issue(first_key != second_key, f"both restored clusters assign the key {first_key}")
+
+
+@mark_known_issue
+def test_a_reader_of_a_replaced_table_gets_its_changes_or_an_error(tmp_path: Path) -> None:
+    (tmp_path / "app.ts").write_text(
+        (DIRECTORY / "archive_app/app.ts").read_text().replace("notes", "memos"), encoding="utf-8"
+    )
+    with run_plain_ledger(tmp_path) as ledger:
+        cluster, seq = ledger.cluster, ledger.call_mutation("addNote", text="old")
+        cursor = parse_lines(cluster.run_command("log", f"--from={seq}"))[0]["cursor"]
+        delete_seq = ledger.call_mutation("deleteNote", id=1)
+        arguments = ("log", "--table=notes", f"--after={cursor}")
+        assert [record["seq"] for record in parse_lines(cluster.run_command(*arguments))] == [delete_seq]
+        cluster.run_command("deploy", tmp_path, "--allow-drop=notes")
+        cluster.run_command("deploy", DIRECTORY / "archive_app", "--allow-drop=memos")
+        result = cluster.try_command(*arguments)
+    is_correct = result.returncode == 1 or delete_seq in [record["seq"] for record in parse_lines(result.stdout)]
+    check_known_issue(is_correct, f"log --table omits seq {delete_seq}, and exits with 0")
+
+
+@mark_known_issue
+def test_the_log_is_read_from_the_next_url_if_a_node_lacks_its_records(tmp_path: Path) -> None:
+    with run_plain_ledger(tmp_path, 2) as ledger:
+        cluster, seq = ledger.cluster, ledger.put_item()
+        # Like a node that has fetched a checkpoint, n0 then has a shorter log than n1.
+        cluster.stop_node(0, signal.SIGTERM)
+        cluster.node_flags.append("--log-retention-time=1s")
+        cluster.start_node(0)
+        wait_for_nodes(cluster)
+        ledger.put_item()
+        arguments = ("log", f"--from={seq}", f"--secret-file={cluster.secret_file}")
+        wait_until(lambda: "log_compacted" in run_offline(*arguments, f"--url={cluster.urls[0]}").stderr, "it expires")
+        assert parse_lines(run_offline(*arguments, f"--url={cluster.urls[1]}").stdout)[0]["seq"] == seq
+        # The command leaves a URL that is briefly unavailable.
+        results = [cluster.try_command("log", f"--from={seq}") for _ in range(5)]
+    for result in results:
+        check_known_issue("log_compacted" not in result.stderr, f"log fails although n1 has seq {seq}")
+        assert parse_lines(result.stdout)[0]["seq"] == seq
+
+
+@mark_known_issue
+def test_a_record_expires_although_its_node_restarts_often(tmp_path: Path) -> None:
+    with run_faulty_ledger(tmp_path, 1, "--log-retention-time=1h") as (ledger, faults), faults.preload_library():
+        cluster, seq = ledger.cluster, ledger.put_item()
+        for hour_count in (2, 4, 6):
+            cluster.stop_node(0, signal.SIGTERM)
+            faults.set_fault("wall_offset_s", hour_count * 3600)
+            cluster.start_node(0)
+            wait_for_nodes(cluster)
+            add_note(cluster)
+        has_expired = poll_condition(lambda: "log_compacted" in cluster.try_command("log", f"--from={seq}").stderr, 4)
+        assert has_expired or parse_lines(cluster.run_command("log", f"--from={seq}"))[0]["seq"] == seq
+    check_known_issue(has_expired, f"seq {seq} is readable after 6 h, with --log-retention-time=1h")
+
+
+@pytest.fixture
+def upgraded_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """Release 0.3.0 ran `upgraded_app`, and restored a backup with note 1. Note 2, which followed it, was lost."""
+    with tarfile.open(DIRECTORY / "upgraded_app/restored-by-0.3.0.tar.gz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with run_nodes(Cluster(tmp_path, 1)) as cluster:
+        wait_until(lambda: "copied files" in cluster.try_command("status").stdout, "the node has read its files")
+        cluster.run_command("recover", "--accept-data-loss")
+        wait_for_nodes(cluster)
+        cluster.run_command("upgrade", "finalize")
+        yield cluster
+
+
+@mark_known_issue
+def test_a_cluster_that_0_3_0_restored_does_not_assign_a_lost_serial_key(upgraded_cluster: Cluster) -> None:
+    assert [row["id"] for row in parse_lines(upgraded_cluster.run_command("export", "notes"))] == [1]
+    check_known_issue(add_note(upgraded_cluster) != "2", "a new row gets the key of the lost note 2")
+
+
+@mark_known_issue
+def test_a_schedule_that_0_3_0_stored_runs_only_on_its_weekday_after_a_deploy(
+    upgraded_cluster: Cluster, tmp_path: Path
+) -> None:
+    source = (DIRECTORY / "upgraded_app/app.ts").read_text() + "export const noop = mutation({ handler() {} });"
+    (tmp_path / "app.ts").write_text(source)
+    upgraded_cluster.run_command("deploy", tmp_path)
+
+    def list_due_times() -> list[datetime]:
+        tasks = json.loads(upgraded_cluster.run_command("call", "$listTasks", '{"state": "pending"}'))["tasks"]
+        assert len(tasks) == 2
+        return [datetime.fromtimestamp(task["dueMs"] / 1000, UTC) for task in tasks]
+
+    wait_until(lambda: min(list_due_times()) > datetime.now(UTC), "the overdue occurrences have run")
+    weekdays = sorted(due_time.isoweekday() for due_time in list_due_times())
+    check_known_issue(weekdays == [1, 4], f"the tasks for Monday and Thursday are due on the weekdays {weekdays}")
