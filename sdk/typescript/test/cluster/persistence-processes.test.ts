@@ -18,6 +18,7 @@ import typescript from "typescript";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { ClientStore, FileStorage } from "../../src/node.ts";
 import { hashKey } from "../../src/store-file-locks.ts";
+import { expectKnownIssue } from "../known-issue.ts";
 import { createRange, REPOSITORY_DIRECTORY, WAIT_OPTIONS } from "./local-cluster.ts";
 import { ledgerCluster, listValues, startOfflineProxy } from "./persistence-cluster.ts";
 import type { WorkerConfig, WorkerMessage } from "./persistence-worker.ts";
@@ -97,6 +98,23 @@ test("a frozen process keeps its slot, and blocks no other", async () => {
   owner.child.kill("SIGCONT");
   expect(await owner.exit).toBe(0);
   expect(owner.messages.state?.results).toEqual([0, 1, 2]);
+});
+
+test("known issue: an offline adopter blocks no later process", async () => {
+  const { urls } = await startOfflineProxy();
+  expect(await startWorker("blocked", { urls, appendCount: 1, ending: "close" }).exit).toBe(0);
+  const adopter = startWorker("blocked", { urls, ledger: "offline", appendCount: 1 });
+  await vi.waitUntil(() => adopter.messages.savedCount, WAIT_OPTIONS);
+  const keyDirectory = join(rootDirectory, "blocked", hashKey("worker"));
+  await expect.poll(() => readdirSync(keyDirectory), WAIT_OPTIONS).toHaveLength(1);
+  const later = startWorker("blocked", { ledger: "later", appendCount: 1 });
+  await vi.waitUntil(() => later.messages.savedCount, WAIT_OPTIONS);
+  // A tab takes a stalled adopter's slot after 5 s.
+  await sleep(8_000);
+  const timelyValues = await listValues("later");
+  await adopter.killWorker();
+  await expect.poll(() => listValues("later"), WAIT_OPTIONS).toHaveLength(1);
+  expectKnownIssue(() => expect(timelyValues).toHaveLength(1));
 });
 
 test.for(["running", "starting"])(
