@@ -203,7 +203,11 @@ impl Applier {
         };
         match loaded {
             Ok((state, applied)) => {
-                *self = Self::new(state, applied.clone(), self.state_config, outbox);
+                // The node may have been elected meanwhile.
+                *self = Self {
+                    is_executor_subscribed: self.is_executor_subscribed,
+                    ..Self::new(state, applied.clone(), self.state_config, outbox)
+                };
                 outbox.push(Output::Driver(DriverInput::StateReplaced(applied)));
             }
             Err(error) => outbox.push(Output::Fatal(format!("cannot load the received checkpoint: {error}"))),
@@ -304,6 +308,29 @@ mod tests {
             applier.run_step(Now { monotonic, wall_ms: 0 }, outbox);
             outbox.drain().any(|output| matches!(output, Output::Fatal(_)))
         })
+    }
+
+    /// A node can be elected while it discards a damaged checkpoint.
+    #[test]
+    fn the_executor_stays_subscribed_when_the_state_is_replaced() {
+        let (mut outbox, now) = (Outbox::new("n1".into()), Now { monotonic: Duration::ZERO, wall_ms: 0 });
+        let (mut applier, _) = create_applier(&mut outbox);
+        let entries = Vec::from_iter(applier.entries.drain(..).map(|(entry, _)| entry));
+        for input in [
+            ApplierInput::ReplaceState(Replacement::Empty),
+            ApplierInput::SetExecutorSubscription(true),
+            ApplierInput::StateReleased,
+            ApplierInput::Entries(entries),
+        ] {
+            applier.handle_input(now, input, &mut outbox);
+        }
+        while applier.run_step(now, &mut outbox).is_some() {}
+        assert!(
+            outbox.drain().any(|output| matches!(
+                output,
+                Output::Executor(ExecutorInput::Published(_, LogIndex(3), _))
+            ))
+        );
     }
 
     #[test]
