@@ -50,3 +50,5 @@ killing them, and keeps all of its assertions.
 
 The simulator's check that only a command or an unretired epoch explains a seal failed for seed 677. It now also accepts the seal of a process that
 has never been ready, if an epoch that its own has retired has had a leader since.
+
+`unused_recovery_that_starts_first_does_not_replace_a_majority_that_has_written` is the expected failure for what remains.

@@ -47,3 +47,17 @@ Some tests asserted the old behaviour. `a_damaged_directory_gives_what_is_readab
 hide the log, and now deletes the segment for that. `damaged_minority_repairs_itself` expected two nodes without a checkpoint to lose
 their ids, but its power loss brought their compacted segments back, which a start now uses. Its helper now syncs those removals.
 The helpers of `unreadable_files` and of `faults::disks` waited for the first segment's retirement, and now wait for its deletion.
+
+## The independent test
+
+An independent model tester of the fix ran 240 random cases on real processes. Each damaged one or two files, and then repaired, recovered or
+readmitted the node, with kills and read errors in between. Most began on 0.4.0, mixed the releases, and went back at the end. Every record that
+`--data-dir` could read after the damage stayed readable, and each recovery continued all that `export` could. Five runs met
+[an older bug](leader-elected-during-discard-commits-nothing.md).
+
+Reading found one gap in the new refusal. It compared a damaged log with the chosen log's last entry, so a later leader's empty entry passed for
+[newer data](recovery-prefers-empty-entry.md), and `recover` gave up intact writes without asking. The files were kept. It now compares with the
+last entry that has data or has committed. Only the consensus crate's cluster has shown this:
+`recovery_names_damaged_writes_beside_a_later_leaders_empty_entry`.
+
+`records_are_shown_beside_a_damaged_file_of_schemas` is the expected failure for the last item of the costs.

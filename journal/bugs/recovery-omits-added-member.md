@@ -27,3 +27,5 @@ A name in `--peers` that was never a member must be named in `--lost`, which mak
 ## Test
 
 `curlew-consensus`, `recovery_asks_for_a_name_that_only_peers_or_an_uncommitted_entry_lists`
+
+`recovery_asks_for_a_member_that_was_added_while_the_survivor_was_down` is the expected failure for the case that remains.

@@ -132,10 +132,14 @@ impl<'a> ProbeRound<'a> {
 
     /// Returns the members with a damaged log that has entries which the log of `chosen` lacks.
     fn list_newer_damaged_logs(&self, chosen: &Report) -> Vec<&'a NodeName> {
-        let ends = chosen.forks.iter().map(|fork| (fork.history, fork.last)).chain([chosen.log_end]);
         let is_newer = |(history, last): (Option<History>, LogPosition)| {
-            let is_covering = |(own, end)| history.is_none_or(|history| history == own) && last <= end;
-            last.index > 0 && !ends.clone().any(is_covering)
+            // A later leader's empty entry proves nothing, as in `choose_bootstrap_node`.
+            let (chosen_history, end) = chosen.log_end;
+            let end = if end.term == last.term { end } else { chosen.last_significant };
+            let mut ends =
+                chosen.forks.iter().map(|fork| (fork.history, fork.last)).chain([(chosen_history, end)]);
+            last.index > 0
+                && !ends.any(|(own, end)| history.is_none_or(|history| history == own) && last <= end)
         };
         let reports = self.list_reports().into_iter();
         reports

@@ -25,7 +25,7 @@ fn commit_without(cluster: &mut Cluster, behind: usize) -> u64 {
 }
 
 /// Flips a bit in the frame of proposal `seq` on node `index`.
-fn corrupt_proposal(cluster: &Cluster, index: usize, seq: u64) {
+pub(super) fn corrupt_proposal(cluster: &Cluster, index: usize, seq: u64) {
     let (disk, data) = (&cluster.nodes[index].disk, seq.to_le_bytes().repeat(8));
     for (name, _) in disk.get_file_sizes() {
         disk.edit_file(&name, |bytes| {
@@ -231,4 +231,22 @@ fn fork_mark_survives_a_start_that_can_read_no_frame() {
     let is_ready = cluster.run_until(seconds(5), |cluster| cluster.is_ready(forked));
     assert!(!is_ready || has_permanent_files(&cluster, forked));
     assert!(!is_ready, "known issue: a forked node that can read no frame rejoins without a readmission");
+}
+
+/// The survivor's log and `--peers` equal those of a cluster that never added the member.
+#[test]
+#[should_panic(expected = "known issue: a recovery omits a member that no survivor has heard of")]
+fn recovery_asks_for_a_member_that_was_added_while_the_survivor_was_down() {
+    let (mut cluster, [leader, other, survivor]) = start_cluster();
+    cluster.kill(survivor);
+    let added = cluster.add_node(0..3);
+    cluster.start_admin(leader, |node, now, id| {
+        node.add_member(now, id, get_name(added), format!("host{added}"))
+    });
+    cluster.wait_until("it is a member", |cluster| cluster.is_ready(added));
+    [leader, other, added].into_iter().for_each(|index| cluster.kill(index));
+    cluster.restart(survivor);
+    cluster.accepts_data_loss = true;
+    let result = run_recovery(&mut cluster, survivor, &[leader, other]);
+    assert!(result.is_err(), "known issue: a recovery omits a member that no survivor has heard of");
 }

@@ -1,12 +1,15 @@
 //! Old copies that must start no epoch, and the choice of the log that starts one.
 
+use curlew_types::LogIndex;
+
 use super::administration::add_member;
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
+use super::damaged_logs::corrupt_proposal;
 use super::disk_faults::{get_reason, move_to_new_disk, start_cluster};
 use super::node::{Checkpoint, Image};
 use super::operator::{readmit_member, recover_on, run_recovery, start_recovery};
-use crate::Consensus;
 use crate::message::{Condition, GroupMessage};
+use crate::{AdminError, Consensus};
 
 /// Returns a cluster that grew from n0 to three nodes, and n0's directory from when it was alone.
 pub(super) fn grow_from_one_node() -> (Cluster, Image) {
@@ -119,8 +122,9 @@ fn superseded_log_does_not_continue_a_replacement_that_ends_at_one_of_its_positi
     );
 }
 
-#[test]
-fn recovery_prefers_writes_to_a_later_leaders_empty_entry() {
+/// Commits writes and loses a majority. Returns the two stopped survivors, of which the first holds those writes and the
+/// second a later term's empty entry, and the index of the last write.
+fn lose_majority_beside_empty_entry() -> (Cluster, [usize; 2], LogIndex) {
     let (mut cluster, [leader, holder, a, b, c]) = start_cluster();
     [a, b, c].into_iter().for_each(|index| cluster.kill(index));
     let write_index = (0..3).filter_map(|_| cluster.propose(leader)).last().unwrap();
@@ -143,6 +147,24 @@ fn recovery_prefers_writes_to_a_later_leaders_empty_entry() {
     majority.iter().for_each(|&index| cluster.restart(index));
     cluster.wait_until("the writes commit", |cluster| cluster.get_committed_index() >= write_index);
     majority.iter().for_each(|&index| cluster.nodes[index].wipe());
+    (cluster, [holder, second_leader], write_index)
+}
+
+#[test]
+fn recovery_names_damaged_writes_beside_a_later_leaders_empty_entry() {
+    let (mut cluster, survivors @ [holder, second_leader], _) = lose_majority_beside_empty_entry();
+    corrupt_proposal(&cluster, holder, 2);
+    survivors.into_iter().for_each(|index| cluster.restart(index));
+    cluster.accepts_data_loss = true;
+    let majority = cluster.get_others(&survivors);
+    let result = run_recovery(&mut cluster, second_leader, &majority);
+    assert!(matches!(result, Err(AdminError::DamagedLogIsNewer { .. })), "{result:?}");
+}
+
+#[test]
+fn recovery_prefers_writes_to_a_later_leaders_empty_entry() {
+    let (mut cluster, [holder, second_leader], write_index) = lose_majority_beside_empty_entry();
+    let majority = cluster.get_others(&[holder, second_leader]);
     // The harness compares the new epoch's entries with the committed ones.
     [holder, second_leader].into_iter().for_each(|index| cluster.restart(index));
     cluster.hashes.retain(|(_, index), _| *index <= write_index);

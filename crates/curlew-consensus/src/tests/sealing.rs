@@ -124,6 +124,25 @@ fn majority_keeps_serving_when_an_unused_recovery_returns() {
     assert!(!has_stopped, "known issue: an abandoned recovery stops the majority");
 }
 
+/// No node can tell this from a recovery that is in use.
+#[test]
+#[should_panic(expected = "known issue: an abandoned recovery replaces a cluster that was down")]
+fn unused_recovery_that_starts_first_does_not_replace_a_majority_that_has_written() {
+    let (mut cluster, [abandoned, a, b]) = recover_beside_majority();
+    cluster.kill(abandoned);
+    cluster.heal();
+    commit_on(&mut cluster, &[a, b], 5);
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    for index in [abandoned, a, b] {
+        cluster.restart(index);
+        cluster.run_for(seconds(5));
+    }
+    assert!(
+        !cluster.is_ready(abandoned),
+        "known issue: an abandoned recovery replaces a cluster that was down"
+    );
+}
+
 #[test]
 fn recovery_that_has_sealed_a_serving_majority_restarts_without_an_operator() {
     let (mut cluster, [recovered, a, b]) = recover_beside_majority();
