@@ -34,3 +34,6 @@ One synced write for each recovery. After an abandoned recovery, an operator del
 ## Test
 
 `faults::a_standalone_gateway_follows_a_recovery_and_never_returns_to_the_retired_epoch` restarts the gateway, and sends an admin request.
+
+`end_to_end::known_recovery_issues` has the two remaining cases as expected failures. An independent model tester of the fix ran `status`,
+`member readmit`, `recover` and `restore` through a gateway with a stored epoch, beside sealed nodes, and each worked as with 0.4.0.

@@ -35,3 +35,6 @@ None in normal operation. Such an election takes the 3 s of quarantine, 3 s more
 
 `old_disk_never_elects_a_log_behind_a_commit_that_a_holder_with_a_stalled_disk_reports` had asserted 30 s without a leader, which was this
 bug. It now asserts that only while the copies are dropped, and then that the leader which appears holds every committed entry.
+
+An independent model tester of the fix had a real voter miss 48 MB, with the others' logs retained or compacted, and a leader appeared both times.
+The sources need the fix too: while all of them ran 0.4.0, the majority waited as before, until the old leader was stopped.

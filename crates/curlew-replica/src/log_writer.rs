@@ -230,7 +230,7 @@ impl StateMachine for LogMaintainer {
 
 #[cfg(test)]
 mod tests {
-    use curlew_storage::{LogEntry, MemoryDisk};
+    use curlew_storage::{LogEntry, MemoryDisk, WalRecovery};
     use curlew_types::Term;
 
     use super::*;
@@ -258,5 +258,38 @@ mod tests {
         disk.set_capacity_bytes(Some(0));
         assert_eq!(run_step(config.log_retention_time, None), (true, false));
         assert_eq!(run_step(config.log_retention_time * 2, Some(2)), (true, true));
+    }
+
+    /// A segment expires only as a whole, and the timer that ends it starts again with each process.
+    #[test]
+    #[should_panic(expected = "known issue: frequent restarts keep a segment active past the retention time")]
+    fn a_segment_ends_within_the_retention_time_despite_restarts() {
+        const START_COUNT: u32 = 2 * SEGMENTS_PER_RETENTION_TIME;
+        let (disk, mut outbox) = (MemoryDisk::new(0), Outbox::new("n1".into()));
+        let config = ReplicaConfig::new("n1".into(), Default::default(), [0; 32]);
+        let uptime = config.log_retention_time / START_COUNT;
+        let mut wal = Wal::create(disk.to_shared(), config.wal).unwrap();
+        for index in 1..=START_COUNT {
+            let mut writer = LogWriter::new(disk.to_shared(), &config, Some(wal), &mut outbox);
+            let create_time =
+                |monotonic| Now { monotonic, wall_ms: (uptime * index + monotonic).as_millis() as u64 };
+            let entry =
+                LogEntry { index: LogIndex(index.into()), term: Term(1), kind: 0, data: "data".into() };
+            let batch = WalBatch { entries: vec![entry], ..WalBatch::default() };
+            let input = LogWriterInput::Write(WriteId(index.into()), batch);
+            writer.handle_input(create_time(Duration::ZERO), input, &mut outbox);
+            for monotonic in [Duration::ZERO, uptime] {
+                writer.run_step(create_time(monotonic), &mut outbox);
+            }
+            drop(writer);
+            let Ok(WalRecovery::Intact(reopened, _)) = Wal::open(disk.to_shared(), config.wal) else {
+                panic!("the log is not intact")
+            };
+            wal = reopened;
+        }
+        assert!(
+            wal.create_reader().list_segments()[0].last_index < LogIndex(START_COUNT.into()),
+            "known issue: frequent restarts keep a segment active past the retention time"
+        );
     }
 }

@@ -2,6 +2,7 @@
 //! readmission. Every record that is still intact there must stay readable, in the cluster or in kept files.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_protocol::admin::AdminRequest;
 use curlew_replica::SalvagedRecords;
@@ -202,4 +203,33 @@ fn a_lost_member_that_returns_damaged_keeps_every_intact_record() {
 #[test]
 fn a_sealed_node_whose_files_are_damaged_keeps_the_state_in_its_memory() {
     check_every_fault(Step::Readmission);
+}
+
+/// The checkpoint from memory ends at the noted commit index, and the later entries are written to the deleted file again.
+#[test]
+#[should_panic(expected = "known issue: a sealed node whose segments are deleted loses its last entries")]
+fn a_sealed_node_whose_segments_are_deleted_keeps_the_log_in_its_memory() {
+    let has_lost_entries = AtomicBool::new(false);
+    run_from_empty(3, |world| {
+        commit_unshared_writes(world);
+        let disk = world.servers[HOLDER].disk.clone();
+        world.start_process(BEHIND);
+        recover_on(world, BEHIND);
+        world.start_process(HOLDER);
+        wait_until_sealed(world, HOLDER);
+        world.run_for(ms(1000));
+        let last_record = list_intact_records(&disk, "").pop_last();
+        for (name, _) in disk.get_file_sizes().iter().filter(|(name, _)| name.starts_with("wal-0")) {
+            disk.delete_file(name);
+        }
+        readmit_holder(world);
+        world.start_process(WIPED);
+        world.wait_until("every member is ready", |world| world.are_members_ready());
+        let is_kept = list_kept_cursors(&disk).iter().any(|kept| Some(kept.position.seq.0) == last_record);
+        has_lost_entries.fetch_or(!is_kept, Ordering::Relaxed);
+    });
+    assert!(
+        !has_lost_entries.into_inner(),
+        "known issue: a sealed node whose segments are deleted loses its last entries"
+    );
 }

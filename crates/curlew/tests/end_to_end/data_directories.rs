@@ -92,8 +92,9 @@ fn a_damaged_directory_gives_what_is_readable_and_says_what_is_not() {
     assert_contains(notices, "warning: only the state at seq");
 }
 
-#[test]
-fn records_after_a_gap_in_the_log_are_shown_beside_a_damaged_checkpoint() {
+/// Destroys the log up to the checkpoint, and then damages each of the checkpoint's files in turn. Returns the errors of
+/// the runs of `curlew log` that failed, and checks that the others printed every later record.
+fn read_log_beside_each_damaged_checkpoint_file() -> Vec<String> {
     let (mut cluster, admin) = start_cluster(1);
     let directory = cluster.data_directory(0);
     take_backup(&cluster);
@@ -126,7 +127,23 @@ fn records_after_a_gap_in_the_log_are_shown_beside_a_damaged_checkpoint() {
         }
         fs::write(&path, contents).unwrap();
     }
+    errors
+}
+
+#[test]
+fn records_after_a_gap_in_the_log_are_shown_beside_a_damaged_checkpoint() {
+    let errors = read_log_beside_each_damaged_checkpoint_file();
     assert_eq!(errors.len(), 1, "only the file with the tables' schemas is needed: {errors:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: `log --data-dir` needs the checkpoint's file with the schemas")]
+fn records_are_shown_beside_a_damaged_file_of_schemas() {
+    let errors = read_log_beside_each_damaged_checkpoint_file();
+    assert!(
+        errors.is_empty(),
+        "known issue: `log --data-dir` needs the checkpoint's file with the schemas: {errors:?}"
+    );
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod import_checks;
 mod import_replace;
 mod imports;
 mod integrations;
+mod known_recovery_issues;
 mod known_refusals;
 mod local;
 mod monitoring;
