@@ -1,5 +1,7 @@
 //! Links with little capacity, and streams that do not start.
 
+mod known_delays;
+
 use std::sync::Arc;
 use std::time::Duration;
 
