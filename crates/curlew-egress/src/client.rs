@@ -1,5 +1,8 @@
 //! Runs one attempt: connects, sends the request, reads a response of bounded size, and classifies any failure.
 
+#[cfg(test)]
+mod known_issues;
+
 use std::error::Error;
 use std::io;
 use std::net::IpAddr;

@@ -1,6 +1,9 @@
 //! Resolves host names to the addresses that the guard allows. The client connects to exactly those, so a name that
 //! changes its address after the check gains nothing.
 
+#[cfg(all(test, target_os = "linux"))]
+mod known_issues;
+
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::pin::Pin;

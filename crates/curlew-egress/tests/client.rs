@@ -159,3 +159,36 @@ fn an_origin_that_stalls_large_responses_leaves_sockets_and_memory_to_another() 
     );
     assert!(heads.try_recv().is_err() && stalled.iter().all(|outcome| outcome.try_recv().is_err()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a valid response head is discarded")]
+fn a_response_may_have_many_header_fields_or_a_folded_one() {
+    let scripts: [fn(&mut TcpStream) -> _; 2] = [
+        |stream| write!(stream, "HTTP/1.1 204 No Content\r\n{}\r\n", "name: value\r\n".repeat(150)),
+        |stream| stream.write_all(b"HTTP/1.1 204 No Content\r\nname: first\r\n second\r\n\r\n"),
+    ];
+    let outcomes = scripts.map(|respond| fetch_outcome(start_server(respond).0, LONG_TIMEOUT));
+    assert!(
+        outcomes.iter().all(|outcome| matches!(outcome, AttemptOutcome::Answered(_))),
+        "known issue: a valid response head is discarded: {outcomes:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the wait for a large body's permit counts against the timeout")]
+fn an_answered_request_does_not_time_out_behind_other_large_responses() {
+    let (port, _) = start_server(|stream| write!(stream, "HTTP/1.1 200 OK\r\n\r\n{}", "x".repeat(20_000)));
+    let (client, origin) = (start_client(&["127.0.0.1"]), format!("http://127.0.0.1:{port}"));
+    // Each response keeps its permit until it is dropped.
+    let responses = [(); 16].map(|()| start_request(&client, &origin, LONG_TIMEOUT).recv().unwrap());
+    assert!(responses.iter().all(|outcome| matches!(outcome, AttemptOutcome::Answered(_))));
+    let outcomes = start_request(&client, &origin, Duration::from_secs(1));
+    let outcome = outcomes.recv_timeout(LONG_TIMEOUT / 4).unwrap_or_else(|_| {
+        drop(responses);
+        outcomes.recv().unwrap()
+    });
+    assert!(
+        matches!(outcome, AttemptOutcome::Answered(_)),
+        "known issue: the wait for a large body's permit counts against the timeout: {outcome:?}"
+    );
+}

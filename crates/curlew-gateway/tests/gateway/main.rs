@@ -17,6 +17,7 @@ mod old_requests;
 mod operations;
 mod output;
 mod paths;
+mod presence;
 mod random_faults;
 mod record_ends;
 mod scenarios;

@@ -16,6 +16,7 @@ use curlew_protocol::link::{
     Authorization, Call, CallMode, LinkRequest, LinkResponse, LinkStatus, MemberStatus, NodeLoad, NodeStatus,
     Role, UnavailableReason,
 };
+use curlew_protocol::presence::PresenceChange;
 use curlew_types::{
     Auth, CallError, CallId, CallResult, ClusterSecret, Cursor, Epoch, Event, Gap, GapReason, GapRooms,
     Payload, Position, Revocation, RoomAddress, Seq, SystemCode,
@@ -82,6 +83,8 @@ pub struct Node {
 }
 
 pub struct Cluster {
+    /// What the gateway has reported, oldest first.
+    pub presence_changes: Vec<PresenceChange>,
     pub epoch: Epoch,
     /// The cluster time, which the model's driver advances.
     pub time_ms: u64,
@@ -112,6 +115,7 @@ impl Cluster {
             outcomes: BTreeMap::new(),
             time_ms: 0,
             history_page_count: 0,
+            presence_changes: Vec::new(),
             is_banned: false,
             continued_check: None,
             refuses_expired_calls: false,
@@ -307,7 +311,10 @@ impl NodeLink {
             LinkRequest::Unsubscribe { rooms } => {
                 rooms.iter().for_each(|room| assert!(self.rooms.remove(room)))
             }
-            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) | LinkRequest::Presence(_) => {}
+            LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
+            LinkRequest::Presence(report) => {
+                cluster.presence_changes.extend(report.changes.into_iter().map(|(_, change)| change))
+            }
             LinkRequest::Watch(request) => self.watches.handle_request(cluster, request),
             LinkRequest::Probe { id, padding, .. } => {
                 self.responses.push(LinkResponse::Probed {

@@ -90,6 +90,12 @@ impl CallQueue {
         receiver.get_query_queue().wake_worker(outbox);
     }
 
+    /// Removes the calls that have not been sent, and returns the procedure and the purpose of each.
+    #[cfg(test)]
+    pub fn take_unsent_calls(&mut self) -> Vec<(Arc<str>, Purpose)> {
+        self.unsent.drain(..).map(|call| (call.name, call.purpose)).collect()
+    }
+
     /// Returns the call that `response` ends, if any.
     pub fn take_reply(&mut self, response: LinkResponse) -> Option<(Purpose, Reply)> {
         let (id, reply) = match response {

@@ -8,6 +8,8 @@ mod action_queue;
 mod actions;
 mod calls;
 mod feed;
+#[cfg(test)]
+mod known_issues;
 mod presence;
 
 use std::sync::Arc;

@@ -25,9 +25,9 @@ use curlew_types::{Arguments, Auth, CallId, Dialect, Epoch, Payload};
 
 use crate::{LinkId, Mutation, Now, ReceivedMutation, ReplyAddress};
 
-const EPOCH: Epoch = Epoch(7);
+pub(crate) const EPOCH: Epoch = Epoch(7);
 /// The wall clock's time when the monotonic time is 0.
-const START_MS: u64 = 1_700_000_000_000;
+pub(crate) const START_MS: u64 = 1_700_000_000_000;
 
 const APPLICATION: &str = r#"
     import { mutation, query, room, t, table, task } from "@curlew/server";
@@ -255,7 +255,7 @@ fn create_now(monotonic: Duration) -> Now {
     Now { monotonic, wall_ms: START_MS + monotonic.as_millis() as u64 }
 }
 
-fn create_call(name: &str, id: u128) -> Mutation {
+pub(crate) fn create_call(name: &str, id: u128) -> Mutation {
     Mutation {
         auth: Arc::new(Auth::ANONYMOUS),
         name: name.into(),
@@ -296,7 +296,12 @@ fn deploy_source(mut state: State, source: &str, code_prefix: &str, call_id: u64
     state
 }
 
-fn create_deploy_batch(state: &mut State, source: &str, code_prefix: &str, call_id: u64) -> Vec<u8> {
+pub(crate) fn create_deploy_batch(
+    state: &mut State,
+    source: &str,
+    code_prefix: &str,
+    call_id: u64,
+) -> Vec<u8> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), source).unwrap();
     let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();

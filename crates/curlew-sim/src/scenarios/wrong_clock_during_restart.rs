@@ -1,9 +1,12 @@
 //! A node with a wrong clock restarts.
 
+use curlew_gateway::token::TokenKey;
+use curlew_protocol::frame::ServerFrame;
+
 use super::{accept_job, ms, run_scenario};
 use crate::application::Mutation;
 use crate::coverage::Path;
-use crate::host::{Exit, ThreadKind};
+use crate::host::{Exit, SECRET, ThreadKind};
 use crate::network::{Closure, list_routes_between};
 use crate::world::World;
 
@@ -62,4 +65,26 @@ fn a_wrong_clock_among_two_voters_delays_a_task_if_it_is_slow_and_never_advances
             assert!(error_ms > 0 || !is_pending(world), "the third clock has not ended the delay");
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the slow one of two voters accepts an expired token")]
+fn a_slow_clock_accepts_no_expired_token_among_two_voters() {
+    run_scenario(|world, [leader, slow, absent]| {
+        let token =
+            TokenKey::new(&SECRET).mint("ann", &[], world.get_time_ms() - 10_000, ms(20_000)).unwrap();
+        world.servers[slow].clock_error_ms = -3_600_000;
+        world.restart_process(slow, Exit::Kill, ms(100));
+        world.restart_process(absent, Exit::Kill, ms(25_000));
+        world.run_for(ms(20_000));
+        assert!(world.servers[leader].is_ready() && world.servers[slow].is_ready());
+        let clients = [leader, slow].map(|gateway| world.add_scripted_client(gateway, token.clone()));
+        world.run_for(ms(1_000));
+        let [leader_frame, slow_frame] = clients.map(|client| &world.clients.scripted[client].frames[0]);
+        assert!(matches!(leader_frame, ServerFrame::Closed { error } if &*error.code == "token_expired"));
+        assert!(
+            !matches!(slow_frame, ServerFrame::Welcome { .. }),
+            "known issue: the slow one of two voters accepts an expired token"
+        );
+    });
 }

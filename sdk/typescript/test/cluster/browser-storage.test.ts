@@ -8,6 +8,7 @@ import type { BrowserContext, Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import { createSessionId } from "../../src/platform.ts";
 import { readFixture } from "../fixtures/read-fixture.ts";
+import { expectKnownIssue } from "../known-issue.ts";
 import { launchBrowser, launchProfile } from "./browser.ts";
 import { serveClientPage } from "./client-page.ts";
 import { createRange, WAIT_OPTIONS } from "./local-cluster.ts";
@@ -463,8 +464,9 @@ test.for([
   expect(await signOutInOtherPage(key, `(async (key) => { await ${signOut}; })("${key}")`)).toEqual([1]);
 });
 
-test("limit: clearing localStorage while no page has the key open leaves the state, as a crash does", async () => {
-  expect(await signOutInOtherPage("unwatched", "localStorage.clear()")).toEqual([0, 1]);
+test("clearing localStorage while no page has the key open removes the state", async () => {
+  const values = await signOutInOtherPage("unwatched", "localStorage.clear()");
+  expectKnownIssue(() => expect(values).toEqual([1]));
 });
 
 /** Saves the value 0, runs `script` in the next page, and appends 1 in a third. Returns the committed values. */

@@ -3,6 +3,7 @@
 import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import { ClientStore } from "../../src/index.ts";
+import { expectKnownIssue } from "../known-issue.ts";
 import { CLUSTER_TIME_MS, createPosition, Harness, settleCall } from "./harness.ts";
 import {
   commitMutations,
@@ -319,7 +320,7 @@ test("a delayed write through another storage object keeps the mutation of a cli
   expect(storage.text).toContain("fast");
 });
 
-test("limit: a mutation gets a second time of first send if the storage returns to an older value", async () => {
+test("a mutation keeps its time of first send if the storage returns to an older value", async () => {
   const storage = new TestStorage();
   const harness = await startAnn(storage);
   settleCall(harness.client.mutate("pay"));
@@ -330,7 +331,7 @@ test("limit: a mutation gets a second time of first send if the storage returns 
   const timeMs = CLUSTER_TIME_MS + 3 * 3_600_000;
   const socket = await (await startAnn(olderStorage)).acceptConnection({ subject: "ann", timeMs });
   frames.push(...(await commitMutations(socket)));
-  expect(new Set(frames.map(({ firstSentMs }) => firstSentMs)).size).toBe(2);
+  expectKnownIssue(() => expect(new Set(frames.map(({ firstSentMs }) => firstSentMs)).size).toBe(1));
 });
 
 test("a client that closes inside a record saves the whole record", async () => {

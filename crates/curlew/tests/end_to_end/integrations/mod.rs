@@ -2,6 +2,7 @@
 
 mod actions;
 mod endpoints;
+mod known_issues;
 mod orders;
 mod origin;
 mod presence;

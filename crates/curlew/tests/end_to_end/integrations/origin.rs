@@ -65,11 +65,16 @@ impl Request {
     }
 
     /// Sends a response, and returns the request's idempotency key.
-    pub fn respond(mut self, status: u16, body: &str) -> String {
+    pub fn respond(self, status: u16, body: &str) -> String {
+        self.respond_with_headers(status, "", body)
+    }
+
+    /// Like [`Self::respond`]. Each line of `headers` ends with CRLF.
+    pub fn respond_with_headers(mut self, status: u16, headers: &str, body: &str) -> String {
         // A test may have killed the sender.
         _ = write!(
             self.stream,
-            "HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            "HTTP/1.1 {status} X\r\n{headers}connection: close\r\ncontent-length: {}\r\n\r\n{body}",
             body.len()
         );
         self.get_key()

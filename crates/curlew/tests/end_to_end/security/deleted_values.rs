@@ -78,3 +78,30 @@ fn a_backup_holds_no_value_of_a_dropped_field() {
     assert_eq!(actual, json!({ "id": 1, "name": name, "card": 7 }));
     cluster.run_admin_command(["verify"]).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known issue: a new checkpoint holds the value of a dropped field")]
+fn a_new_checkpoint_holds_no_value_of_a_dropped_field() {
+    let declare_contacts = |fields: &str| {
+        format!(
+            r#"const fields = {{ id: t.int(), {fields} }};
+            export const contacts = table(fields, {{ primaryKey: "id" }});
+            export const addContact = mutation({{ args: fields, handler: (ctx, row) => void ctx.db.insert(contacts, row) }});"#
+        )
+    };
+    // No four bytes repeat in them, so compression keeps them as they are.
+    let (phone, name, cluster) = ("ZQ4WX9KJ7V", "HM2TB6RY3N", start_empty_cluster(1));
+    deploy_source(&cluster, &declare_contacts("phone: t.string(), name: t.string()"), &[]).unwrap();
+    create_caller(&cluster, "admin", "admin")
+        .call("addContact", json!({ "id": 1, "phone": phone, "name": name }));
+    deploy_source(&cluster, &declare_contacts("name: t.string()"), &["--allow-drop", "contacts.phone"])
+        .unwrap();
+    // It makes the node write a checkpoint.
+    take_backup(&cluster);
+    let entries = cluster.data_directory(0).read_dir().unwrap().map(Result::unwrap);
+    let entries = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("checkpoint-"));
+    let bytes = Vec::from_iter(entries.flat_map(|entry| std::fs::read(entry.path()).unwrap_or_default()));
+    let text = String::from_utf8_lossy(&bytes);
+    assert!(text.contains(name));
+    assert!(!text.contains(phone), "known issue: a new checkpoint holds the value of a dropped field");
+}

@@ -312,3 +312,28 @@ fn a_message_of_many_empty_addresses_stays_within_the_memory_limit() {
         "one decoded message of a gateway credential exhausts a node's memory"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a restricted link past its budget gets the events of every room")]
+fn a_restricted_link_with_many_subscriptions_gets_no_event_of_another_room() {
+    let cluster = start_small_node();
+    let (mut link, admin) = (Link::open(&cluster), create_caller(&cluster, "root", "admin"));
+    link.send_request(LinkRequest::Subscribe { id: 0, rooms: vec!["feed:own".into()] });
+    for id in 1..EXCESS_REQUEST_COUNT {
+        let rooms = (0..4_096).map(|index| format!("feed:{id}-{index}").into()).collect();
+        assert!(link.send_request(LinkRequest::Subscribe { id, rooms }) && link.is_open());
+    }
+    let start = LinkRequest::StartStream { after: None, is_movable: false };
+    link.await_answer(start, |response| matches!(response, LinkResponse::StreamStarted { .. }).then_some(()));
+    admin.call("postGuarded", json!({"isBan": false}));
+    admin.call("post", json!({"key": "own"}));
+    let first_room = await_response(&mut link.connection, |response| match response {
+        LinkResponse::Events { events, .. } => events.iter().next().map(|event| event.room.to_string()),
+        _ => None,
+    });
+    assert_eq!(
+        first_room.unwrap(),
+        "feed:own",
+        "known issue: a restricted link past its budget gets the events of every room"
+    );
+}

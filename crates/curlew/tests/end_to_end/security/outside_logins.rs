@@ -1,5 +1,7 @@
 //! Tokens of an outside login service, whose keys a mock server on loopback publishes.
 
+mod known_issues;
+
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicUsize, Ordering};

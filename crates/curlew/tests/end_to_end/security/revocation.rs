@@ -177,16 +177,19 @@ fn no_reply_overtakes_the_check_of_a_hello() {
     socket.expect_error("reply", "request_too_large");
 }
 
-/// `token` is one of the admin `ann`.
-fn check_token_works_until_revoked_again(cluster: &LocalCluster, token: &str) {
+/// Returns the status of a call with `token` of the admin `ann`, and checks that another revocation covers the token.
+fn get_status_before_next_revocation(cluster: &LocalCluster, token: &str) -> u16 {
     let caller = Caller::new(&cluster.urls()[0]).with_token(Some(token));
-    assert_eq!(caller.call("getContext", "{}")["subject"], "ann");
+    let status = caller.send("getContext", "{}").status;
+    assert!([200, 401].contains(&status), "{status}");
     create_caller(cluster, "root", "admin").call("revokeSubject", r#"{"subject": "ann"}"#);
     caller.send("getContext", "{}").expect_error(401, "token_revoked", "not_executed");
+    status
 }
 
 #[test]
-fn a_restore_undoes_a_revocation_made_after_its_backup_until_that_is_repeated() {
+#[should_panic(expected = "known issue: a restore undoes a revocation")]
+fn a_revocation_outlasts_the_restore_of_an_earlier_backup() {
     let source = start_cluster_with_flags(1, &[]);
     let (directory, _) = take_backup(&source);
     let token = mint_token(&read_secret(&source), "ann", "admin");
@@ -198,11 +201,13 @@ fn a_restore_undoes_a_revocation_made_after_its_backup_until_that_is_repeated() 
     drop(source);
     cluster.nodes_mut()[0].start().unwrap();
     run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
-    check_token_works_until_revoked_again(&cluster, &token);
+    let status = get_status_before_next_revocation(&cluster, &token);
+    assert_eq!(status, 401, "known issue: a restore undoes a revocation");
 }
 
 #[test]
-fn a_revocation_misses_an_unused_token_from_a_fast_clock_until_it_is_repeated() {
+#[should_panic(expected = "known issue: a revocation misses an unused token from a fast clock")]
+fn a_revocation_covers_an_unused_token_from_a_fast_clock() {
     let cluster = start_cluster_with_flags(1, &[]);
     let (key, admin) = (TokenKey::new(&read_secret(&cluster)), create_caller(&cluster, "root", "admin"));
     let mut token = String::new();
@@ -212,5 +217,28 @@ fn a_revocation_misses_an_unused_token_from_a_fast_clock_until_it_is_repeated() 
         admin.call("revokeSubject", r#"{"subject": "ann"}"#);
         read_unix_time_ms() + 500 < issue_time_ms
     });
-    check_token_works_until_revoked_again(&cluster, &token);
+    let status = get_status_before_next_revocation(&cluster, &token);
+    assert_eq!(status, 401, "known issue: a revocation misses an unused token from a fast clock");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second revocation reveals a stored result to a revoked token")]
+fn a_revoked_token_never_reads_the_stored_result_of_a_later_call() {
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (admin, old_caller) =
+        (create_caller(&cluster, "root", "admin"), create_caller(&cluster, "ann", "admin"));
+    let send_keyed_call =
+        |caller: &Caller| caller.send_with_headers("increment", "{}", &[("Idempotency-Key", "key")]);
+    old_caller.call("getCount", "{}");
+    admin.call("revokeSubject", r#"{"subject": "ann"}"#);
+    wait_until("a later token has committed the call", || {
+        send_keyed_call(&create_caller(&cluster, "ann", "admin")).status == 200
+    });
+    assert_eq!(send_keyed_call(&old_caller).body["error"]["code"], "token_revoked");
+    admin.call("revokeSubject", r#"{"subject": "ann"}"#);
+    let response = send_keyed_call(&old_caller);
+    assert_eq!(
+        response.status, 401,
+        "known issue: a second revocation reveals a stored result to a revoked token: {response:?}"
+    );
 }
