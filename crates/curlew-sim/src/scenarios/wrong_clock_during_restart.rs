@@ -88,3 +88,31 @@ fn a_slow_clock_accepts_no_expired_token_among_two_voters() {
         );
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: a revocation misses a used token after cluster time has moved back")]
+fn a_revocation_covers_a_used_token_while_one_of_two_voters_has_a_slow_clock() {
+    run_scenario(|world, [leader, slow, absent]| {
+        world.servers[slow].clock_error_ms = -30_000;
+        world.run_for(ms(3_000));
+        let token = TokenKey::new(&SECRET).mint("listener", &[], world.get_time_ms(), ms(3_600_000)).unwrap();
+        let client = world.add_scripted_client(leader, token);
+        world.run_for(ms(200));
+        assert!(matches!(world.clients.scripted[client].frames[0], ServerFrame::Welcome { .. }));
+
+        world.restart_process(absent, Exit::Kill, ms(10_000));
+        world.run_for(ms(3_000));
+        let call = world.start_mutation(leader, Mutation::RevokeListeners);
+        assert_eq!(world.wait_for_commit(call), None);
+        world.run_for(ms(1_000));
+        let is_revocation = |frame: &ServerFrame| matches!(frame, ServerFrame::Closed { error } if &*error.code == "token_revoked");
+        let frames = &world.clients.scripted[client].frames;
+        assert!(
+            frames.iter().all(|frame| is_revocation(frame) || !matches!(frame, ServerFrame::Closed { .. }))
+        );
+        assert!(
+            frames.iter().any(is_revocation),
+            "known issue: a revocation misses a used token after cluster time has moved back"
+        );
+    });
+}
