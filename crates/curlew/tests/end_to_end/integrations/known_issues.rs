@@ -156,7 +156,8 @@ fn an_overloaded_endpoint_gets_no_request_to_another_refused() {
         const verify = () => Array.from({ length: 100_000 }, (_, index) => String(index)).includes("");
         export const slow = endpoint({ method: "POST", path: "/slow", verify, handler() {} });
         export const idle = endpoint({ method: "POST", path: "/idle", verify: () => true, handler() {} });"#;
-    let cluster = start_empty_cluster(1);
+    let mut cluster = prepare_cluster(1, "", &["--query-threads=2"]);
+    cluster.start_all().unwrap();
     deploy_source(&cluster, SOURCE, &[]).unwrap();
     let (client, url, is_finished) = (create_http_client(), &cluster.urls()[0], AtomicBool::new(false));
     let is_refused = |path: &str| {
