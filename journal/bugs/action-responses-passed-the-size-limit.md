@@ -13,7 +13,7 @@ The same mistake let a throwing handler keep its response, let every retried att
 
 | Growth | Now |
 |---|---|
-| Responses | The leader claims an attempt only if responses of the greatest size to all attempts in flight would fit the limit plus a sixteenth (`Version::count_storable_responses`). That is a function of the state, so a new leader gains nothing. One action takes at most three quarters of what the others leave, and one origin three quarters of that. |
+| Responses | The leader claims an attempt only if responses of the greatest size to all attempts in flight would fit the limit plus a sixteenth (`ResponseBudget`). That is a function of the state, so a new leader gains nothing. One action takes at most three quarters of what the others leave, and so does one origin within its action. |
 | The error of a retried attempt | It is omitted at the limit, as a task's is. |
 | Windows of rate limits | They share that reserve. Past it, a subject without a window gets `storage_full`, because running its call uncounted would lift the rate limit. |
 
@@ -25,11 +25,29 @@ Two designs were rejected.
 
 ## Cost
 
-Small or nearly full clusters have fewer requests in flight, even if the responses are small. With nodes of 1 GiB and no data, one action has at most 99, and 75 to one origin, against 2,048 and 256. At the limit these are 6 and 5.
-256 to one origin need 470 MiB that are free or in the reserve, and 2,048 need 2.75 GiB. Once the reserve is used up, even an action that would delete data waits.
+Small or nearly full clusters have fewer requests in flight, even if the responses are small. With nodes of 1 GiB and no data, one action has at most 98, and 73 to one origin, against 2,048 and 256. At the limit these are 5 and 3.
+256 to one origin need 470 MiB that are free or in the reserve, and 2,048 need 2.75 GiB. Once responses have used the reserve up, even an action that would delete data waits.
 
 The reservation binds only claims. Mutations that fill the data while requests are in flight can still add what was free when those started, so the worst case is about twice the limit.
 
 ## Tests
 
 `responses_stay_within_the_reserve_of_the_size_limit_and_requests_resume_with_capacity` and `windows_of_rate_limits_stay_within_the_reserve_and_no_call_runs_uncounted`.
+
+## What the first fix broke
+
+An independent model tester of the fix found two regressions against 0.4.0, on real nodes.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| With 20 MB of queued actions and a limit that was lowered to 8 MiB, none of 400 requests was sent, and inserts stayed refused for good. | Any data used the reserve up, even the queue that the actions would have removed. Revocations and rate windows could too. | A leader keeps a credit of four responses, which only the responses that it stores reduce. A new leader gets it only if the data is past the whole reserve, which responses stop short of. |
+| On a node of 1 GiB, two origins that hung held 75 and 24 slots, and a third got none. At a small limit, one held all three. | An origin's share ignored the other origins, and rounded up. | An origin gets three quarters of what the others leave, rounded down. |
+
+The cost: while other data is past the reserve, each election admits up to 4 MiB of responses. Five origins that hang still take all slots on nodes of 1 GiB, and two do at a small limit, against eight in 0.4.0.
+
+Tests, which fail on the first fix: `a_queue_that_is_past_a_lowered_limit_and_its_reserve_drains` and `origins_that_hang_leave_reserved_responses_to_another`. `data_past_the_reserve_leaves_a_credit_that_stored_responses_use_up` checks the bound.
+
+## Open
+
+- A new leader cannot tell rows from responses in the reserve's last MiB, and starts no action there. A credit would let each election pass the bound. Test: `a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_the_reserve`.
+- As in 0.4.0, queueing a due occurrence adds a few bytes, so none is queued past the limit, even if it would free data. Test: `a_due_action_starts_while_the_data_is_past_its_limit`.

@@ -60,6 +60,7 @@ for each call alone, which is slower. So a call that arrives alone stops one nod
 
 ## Open
 
+- **A crash in a batch's search** stops a second node. Test: `a_call_is_not_searched_again_after_a_crash_in_the_search_of_its_batch`.
 - **The applier cannot be fixed by blame.** A record is applied only after it has committed, so its caller may have been answered, and later records were computed on top of it. A node that skips it has lost a
   committed write and has another state than a node that applied it. A node that refuses to go on has stopped. Applying on one node before the commit would need a second copy of the state to roll back to, and would put the
   apply into every write's latency. Test: `a_crash_in_the_applier_names_its_work`.

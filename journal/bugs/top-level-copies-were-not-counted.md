@@ -18,6 +18,9 @@ Two simpler designs were rejected. Refusing the load would leave a ready node th
 The deploy's limit is lower: by 28% with the default threads of 32 cores, and by half with those of 4. On a node that is too small, a request on a thread without a copy runs the top level first, one at a time, and gets `overloaded` after a
 wait of 4 s. With less than about 2 GiB, the threads also take turns to load a new bundle.
 
+An independent model tester of the fix upgraded a node of 1 GiB whose top level of 70 MiB release 0.4.0 had accepted. Under 16 callers and 16 live queries, on a busy machine, it served a fifth of the calls, and 8 of 321 queries got
+`overloaded`. No answer was wrong. Its peak was 604 MiB, against 793 MiB.
+
 ## Tests
 
 `a_node_that_is_too_small_for_the_copies_of_a_top_level_stays_within_its_memory`. The two tests of the deploy's check use a node with twice the memory, which has the same limit of 21.3 MiB with its 12 interpreters.

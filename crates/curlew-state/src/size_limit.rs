@@ -5,7 +5,6 @@
 
 use curlew_btree::{Snapshot, TreeView};
 use curlew_types::internal_calls::{CLAIM_ATTEMPTS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE};
-use curlew_types::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES};
 use curlew_types::{CallError, DeployPlan, Payload, RETRY_TASK_PROCEDURE, RUN_TASK_PROCEDURE, SystemCode};
 use serde::{Deserialize, Serialize};
 
@@ -31,9 +30,6 @@ const UNCOUNTED_CATALOG_BYTES: u64 = 64 << 20;
 /// divided by this.
 const RESERVE_DIVISOR: u64 = 16;
 const MIN_RESERVE_BYTES: u64 = 1 << 20;
-const MAX_RESPONSE_BYTES: u64 = (MAX_HTTP_HEAD_BYTES + MAX_HTTP_BODY_BYTES) as u64;
-/// The responses that fit the reserve under any limit.
-const MIN_RESERVED_RESPONSE_COUNT: u64 = 4;
 /// With spare memory, the history may take its configured size for each this much of a node's memory.
 /// A smaller node keeps only the reserved size.
 const MEMORY_BYTES_PER_HISTORY_LIMIT: u64 = 8 << 30;
@@ -93,7 +89,7 @@ impl SizeLimit {
         }
     }
 
-    fn compute_reserve_bytes(self) -> u64 {
+    pub(crate) fn compute_reserve_bytes(self) -> u64 {
         (self.max_data_bytes / RESERVE_DIVISOR).max(MIN_RESERVE_BYTES)
     }
 
@@ -156,16 +152,6 @@ impl Version {
             [limit.max_data_bytes, config.max_outcome_table_bytes, config.max_large_outcome_bytes];
         let used_bytes = self.data_bytes() + self.outcome_bytes() + self.count_fingerprint_bytes();
         limits_bytes.into_iter().fold(0, u64::saturating_add).saturating_sub(used_bytes)
-    }
-
-    /// Returns how many responses of the greatest size fit the limit and its reserve. A response is never refused, so
-    /// no more attempts of actions may be in flight.
-    pub fn count_storable_responses(&self) -> usize {
-        let limit = self.size_limit();
-        let reserve_bytes =
-            limit.compute_reserve_bytes().max(MIN_RESERVED_RESPONSE_COUNT * MAX_RESPONSE_BYTES);
-        let free_bytes = limit.max_data_bytes.saturating_add(reserve_bytes).saturating_sub(self.data_bytes());
-        (free_bytes / MAX_RESPONSE_BYTES).try_into().unwrap_or(usize::MAX)
     }
 
     /// Returns whether the limit or its reserve has capacity for another window of a rate limit. Data that is past the

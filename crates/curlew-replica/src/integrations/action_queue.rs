@@ -48,7 +48,7 @@ pub(super) struct ActionQueue {
 
 /// Returns the part of `slot_count` that one action or origin may hold, so that one that hangs leaves slots to the others.
 fn compute_share(slot_count: usize) -> usize {
-    slot_count - slot_count / 4
+    (slot_count - slot_count.div_ceil(4)).max(slot_count.min(1))
 }
 
 impl ActionQueue {
@@ -81,11 +81,16 @@ impl ActionQueue {
         // An attempt with an unknown origin counts for every origin.
         let unknown_count =
             self.slot_count - self.origins.values().map(|origin| origin.slot_count).sum::<usize>();
-        let origin_limit = limits.get_concurrency_per_origin().min(compute_share(max_slot_count));
-        let origin_limit = origin_limit.saturating_sub(unknown_count);
+        let unused_count = max_slot_count.saturating_sub(self.slot_count);
+        // Like an action, an origin gets a share of what the others leave.
+        let count_origin_slots = |origin_count: usize, selected_count: usize| {
+            let held_count = origin_count + unknown_count;
+            let share = compute_share(unused_count - selected_count + held_count);
+            limits.get_concurrency_per_origin().min(share).saturating_sub(held_count)
+        };
         let (mut slots, mut fullest_count, mut waiting_count) = (Vec::new(), 0, 0);
         for (name, origin) in &mut self.origins {
-            let count = origin_limit.saturating_sub(origin.slot_count).min(free_count - slots.len());
+            let count = count_origin_slots(origin.slot_count, slots.len()).min(free_count - slots.len());
             for key in origin.waiting.drain(..count.min(origin.waiting.len())) {
                 origin.slot_count += 1;
                 slots.push(Slot { key, origin: Some(Arc::clone(name)), request_bytes: None });
@@ -93,7 +98,7 @@ impl ActionQueue {
             fullest_count = fullest_count.max(origin.slot_count);
             waiting_count += origin.waiting.len();
         }
-        let safe_count = origin_limit.saturating_sub(fullest_count);
+        let safe_count = count_origin_slots(fullest_count, slots.len());
         let keys = self.take_keys(version, action, safe_count.min(free_count - slots.len()));
         slots.extend(keys.into_iter().map(|key| Slot { key, origin: None, request_bytes: None }));
         let needs_probes = slots.len() < free_count && waiting_count < MAX_WAITING_OCCURRENCES;

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use curlew_state::Version;
+use curlew_state::{ResponseBudget, Version};
 use curlew_types::http::{AttemptOutcome, count_header_bytes};
 use curlew_types::internal_calls::{
     BuiltRequest, CLAIM_ATTEMPTS_PROCEDURE, ClaimArguments, ClaimId, FINISH_ATTEMPT_PROCEDURE,
@@ -54,6 +54,7 @@ pub(super) struct ActionDispatcher {
     attempts: BTreeMap<ClaimId, Attempt>,
     /// The slots of all `queues`.
     slot_count: usize,
+    response_budget: ResponseBudget,
     /// When to make the call of each attempt that awaits no reply.
     due_steps: BTreeSet<(Duration, ClaimId)>,
     /// Nothing is claimed or probed before it.
@@ -85,11 +86,12 @@ impl ActionDispatcher {
             self.start_step(version, claim, calls);
         }
         if now >= self.select_at {
+            let response_count = self.response_budget.count_storable_responses(version);
             let find_next = |id: &TaskId| version.find_queued_action(TaskId(id.0 + 1));
             let mut actions = BTreeSet::from_iter(std::iter::successors(find_next(&TaskId(0)), find_next));
             actions.extend(self.queues.keys());
             for action in actions.into_iter().filter(|action| !is_paused(version, *action)) {
-                self.start_attempts(version, action, calls);
+                self.start_attempts(version, action, response_count, calls);
             }
             self.queues.retain(|_, queue| !queue.is_idle());
         }
@@ -110,11 +112,16 @@ impl ActionDispatcher {
     }
 
     /// The entries of an action that a deploy has dropped are claimed too, which only removes them.
-    fn start_attempts(&mut self, version: &Version, action: TaskId, calls: &mut CallQueue) {
+    fn start_attempts(
+        &mut self,
+        version: &Version,
+        action: TaskId,
+        response_count: usize,
+        calls: &mut CallQueue,
+    ) {
         let (queue, limits) = (self.queues.entry(action).or_default(), version.catalog().get_action(action));
         let other_count = self.slot_count - queue.get_slot_count();
-        let response_count =
-            limits.map_or(usize::MAX, |_| version.count_storable_responses().saturating_sub(other_count));
+        let response_count = limits.map_or(usize::MAX, |_| response_count.saturating_sub(other_count));
         let (slots, probes) =
             queue.select_occurrences(version, action, &limits.copied().unwrap_or_default(), response_count);
         self.slot_count += slots.len();
@@ -221,6 +228,10 @@ impl ActionDispatcher {
             }
             (ActionCall::Step(claim), reply) => match (&self.attempts[&claim].step, reply) {
                 (Step::BuildRequest(_), reply) => self.send_request(now, version, claim, reply, outbox),
+                (Step::StoreOutcome(outcome), Ok(_)) => {
+                    self.response_budget.charge_outcome(outcome);
+                    self.remove_attempt(version, claim);
+                }
                 (_, Ok(_)) => self.remove_attempt(version, claim),
                 (Step::RunHandler(outcome), Err(_)) => {
                     self.set_step(now, claim, Step::StoreOutcome(outcome.clone()))

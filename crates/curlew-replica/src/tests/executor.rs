@@ -270,6 +270,17 @@ fn a_call_whose_search_is_blamed_is_refused_without_a_search() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a crash in a batch's search blames none of its calls")]
+fn a_call_is_not_searched_again_after_a_crash_in_the_search_of_its_batch() {
+    let (mut calls, mut blamed_work) =
+        ([1, 2].map(|id| create_call("noop", id)), crate::BlamedWork::default());
+    blamed_work.insert(Duration::ZERO, WorkId::BATCH_SEARCH);
+    crate::Mutation::prepare_batch(&mut calls, &create_state().publish(), &blamed_work);
+    let is_any_spared = calls.iter().any(|call| call.preparation.is_none());
+    assert!(is_any_spared, "known issue: a crash in a batch's search blames none of its calls");
+}
+
+#[test]
 fn blamed_tasks_commit_as_failures_without_running() {
     let mut crashed_leader = start_with_tasks();
     (0..2).for_each(|_| crashed_leader.run_step(Duration::ZERO));

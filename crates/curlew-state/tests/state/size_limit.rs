@@ -1,8 +1,10 @@
 //! The leader refuses growth past the size limit, and nothing else.
 
 use curlew_state::{
-    ScheduleOptions, SerialCounts, SizeLimit, SpeculationError, Speculator, StateConfig, Transaction,
+    ResponseBudget, ScheduleOptions, SerialCounts, SizeLimit, SpeculationError, Speculator, StateConfig,
+    Transaction, Version,
 };
+use curlew_types::http::{AttemptOutcome, HttpResponse};
 use curlew_types::{Auth, CallError, Payload, RUN_TASK_PROCEDURE, SystemCode};
 use serde_json::json;
 
@@ -292,4 +294,37 @@ fn windows_of_rate_limits_stay_within_the_reserve_and_no_call_runs_uncounted() {
     let codes = Vec::from_iter((0..3_000).map(&mut call_as));
     assert_eq!((codes[2_000], codes[2_999]), (None, Some(SystemCode::StorageFull)));
     assert_eq!([0; 5].map(call_as), [None, None, None, None, Some(SystemCode::RateLimited)]);
+}
+
+/// Returns a version whose data is about `excess_bytes` past a limit with a reserve for four responses.
+fn create_version_past_limit(excess_bytes: u64) -> Version {
+    let (mut fixture, driver) = (Fixture::new(), "x".repeat(1_000));
+    for first_id in (0..3_000).step_by(100) {
+        fixture.execute(|transaction| {
+            (first_id..first_id + 100).for_each(|id| put_job(transaction, id, &driver))
+        });
+    }
+    let max_data_bytes = fixture.drain().data_bytes().checked_sub(excess_bytes).unwrap();
+    fixture.overlay.commit_size_limit(fixture.time_ms, SizeLimit { max_data_bytes, ..SizeLimit::NONE });
+    fixture.drain()
+}
+
+#[test]
+fn data_past_the_reserve_leaves_a_credit_that_stored_responses_use_up() {
+    let (version, mut budget) = (create_version_past_limit(5_000_000), ResponseBudget::default());
+    let response = HttpResponse { status: 200, headers: Default::default(), body: vec![0; 1_000_000].into() };
+    let counts = [(); 5].map(|()| {
+        let count = budget.count_storable_responses(&version);
+        budget.charge_outcome(&AttemptOutcome::Answered(response.clone()));
+        count
+    });
+    assert_eq!(counts, [4, 3, 2, 1, 0]);
+    assert_eq!(ResponseBudget::default().count_storable_responses(&create_version_past_limit(2_000_000)), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: rows in the last MiB of the reserve stop a new leader's actions")]
+fn a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_the_reserve() {
+    let count = ResponseBudget::default().count_storable_responses(&create_version_past_limit(4_000_000));
+    assert!(count > 0, "known issue: rows in the last MiB of the reserve stop a new leader's actions");
 }

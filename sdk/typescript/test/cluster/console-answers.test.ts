@@ -538,3 +538,50 @@ test("a refused address leaves the events of the previous tail", async () => {
   await tailRooms(page, ["lobby"]);
   expect(await page.locator("#events tr").count()).toBe(0);
 });
+
+test("known issue: another member's console does not commit an unknown call again", async () => {
+  const { page, urls, token, callProcedure } = await openView("Procedures", 3);
+  await dropNextResponse(page, "addNote");
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#calls .badge").toEqual(["unknown"]);
+  await page.route("**/v1/status", (route) => route.abort());
+  const link = page.locator("#staleness a").first();
+  const url = new URL((await link.getAttribute("href")) ?? "");
+  expect(urls.slice(1)).toContain(url.origin);
+  await page.unroute("**/v1/status");
+  await page.goto(url.href);
+  await signIn(page, token);
+  await page.getByRole("link", { name: "Procedures" }).click();
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#result .badge").toEqual(["ok"]);
+  const noteCount = await callProcedure("countNotes");
+  expectKnownIssue(() => expect(noteCount).toBe("1"));
+});
+
+test("known issue: the list of failed tasks shows the failure of a retried task", async () => {
+  const { page, callProcedure } = await openView("Tasks");
+  const countFailures = async () =>
+    JSON.parse(await callProcedure("$listTasks", { state: "failed" })).tasks.length;
+  await callProcedure("scheduleFailure");
+  await expect.poll(countFailures, WAIT_OPTIONS).toBe(1);
+  await page.getByLabel("State").selectOption("failed");
+  // The pause delays the attempt until the list has reloaded.
+  await callProcedure("$pause", { name: "fail" });
+  await page.getByRole("button", { name: "Retry" }).click();
+  await page.getByText("No failed tasks.").waitFor();
+  await callProcedure("$resume", { name: "fail" });
+  await expect.poll(countFailures, WAIT_OPTIONS).toBe(1);
+  for (const _ of createRange(0, 2)) await page.waitForResponse("**/v1/status");
+  const rowCount = await page.locator("tbody tr").count();
+  expectKnownIssue(() => expect(rowCount).toBe(1));
+});
+
+test("known issue: a refused address leaves the previous tail running", async () => {
+  const { page } = await openView("Rooms");
+  await tailRooms(page, ["chat:a"]);
+  await page.getByLabel("Rooms").fill("chat:a\nlobbby");
+  await page.getByRole("button", { name: "Listen" }).click();
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("lobbby")]);
+  const state = await page.locator("#tail-state").innerText();
+  expectKnownIssue(() => expect(state).toBe("live"));
+});

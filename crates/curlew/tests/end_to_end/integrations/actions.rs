@@ -296,3 +296,89 @@ fn an_admin_cannot_cancel_a_started_action() {
         assert_eq!(wait_for_notes(&admin, topic, 1)["status"], 200);
     }
 }
+
+/// Each occurrence of `push` takes `size` bytes of the data until it has ended.
+const PUSH_SOURCE: &str = r#"
+import { action } from "@curlew/server";
+const args = { url: t.string(), padding: t.string() };
+export const push = action({ args, timeoutMs: 600_000, request: (_, { url }) => ({ url, body: "body" }) });
+export const schedule = mutation({ args: { url: t.string(), count: t.int(), size: t.int() }, handler(ctx, { url, count, size }) {
+  for (let index = 0; index < count; index++) ctx.tasks.schedule(push, { url, padding: "x".repeat(size) });
+} });
+"#;
+const LARGE_PUSH_COUNT: usize = 40;
+
+fn start_push_application(limit_bytes: u64) -> (LocalCluster, Caller) {
+    let mut cluster = prepare_cluster(1, "", &[]);
+    cluster.nodes_mut()[0].extra_arguments.push(format!("--max-data-size={limit_bytes}").into());
+    cluster.start_all().unwrap();
+    deploy_source(&cluster, PUSH_SOURCE, &[]).unwrap();
+    wait_until("the limit is set", || read_state_bytes(&cluster, "data_limit") == limit_bytes as f64);
+    let admin = create_caller(&cluster, "admin", "admin");
+    (cluster, admin)
+}
+
+/// Schedules 8 MB of occurrences, and restarts the node with a limit of 2 MB.
+fn schedule_past_lowered_limit(origin: &Origin, is_paused: bool) -> (LocalCluster, Caller) {
+    let (mut cluster, admin) = start_push_application(10_000_000);
+    if is_paused {
+        run_command(&cluster, &["pause", "push"]);
+    }
+    for _ in 0..LARGE_PUSH_COUNT {
+        admin.call("schedule", json!({ "url": origin.url, "count": 1, "size": 200_000 }));
+    }
+    wait_until("every occurrence is queued", || {
+        is_paused || count_queued_occurrences(&admin) == LARGE_PUSH_COUNT
+    });
+    cluster.nodes_mut()[0].kill().unwrap();
+    *cluster.nodes_mut()[0].extra_arguments.last_mut().unwrap() = "--max-data-size=2MB".into();
+    cluster.start_all().unwrap();
+    wait_until("the limit is lowered", || read_state_bytes(&cluster, "data_limit") == 2e6);
+    (cluster, admin)
+}
+
+fn count_queued_occurrences(admin: &Caller) -> usize {
+    let page = admin.call("$listTasks", json!({ "state": "pending" }));
+    page["tasks"].as_array().unwrap().iter().filter(|task| task["runAtMs"].is_null()).count()
+}
+
+#[test]
+fn a_queue_that_is_past_a_lowered_limit_and_its_reserve_drains() {
+    let origin = Origin::start();
+    let (mut cluster, _) = schedule_past_lowered_limit(&origin, false);
+    // The next leader has never seen the higher limit.
+    cluster.nodes_mut()[0].restart().unwrap();
+    cluster.wait_until_ready().unwrap();
+    wait_until("the data is measured", || read_state_bytes(&cluster, "data") > 7e6);
+    wait_until("the queue has drained", || {
+        std::iter::from_fn(|| origin.poll_request()).for_each(|request| drop(request.respond(200, "")));
+        read_state_bytes(&cluster, "data") < 1e6
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a due action is not queued while the data is past its limit")]
+fn a_due_action_starts_while_the_data_is_past_its_limit() {
+    let origin = Origin::start();
+    let (cluster, _) = schedule_past_lowered_limit(&origin, true);
+    run_command(&cluster, &["resume", "push"]);
+    // The leader tries a blocked task again every second.
+    let has_request = (0..10).any(|_| origin.poll_request().is_some());
+    assert!(has_request, "known issue: a due action is not queued while the data is past its limit");
+}
+
+#[test]
+fn origins_that_hang_leave_reserved_responses_to_another() {
+    // The limits have capacity for 4 and for 22 responses.
+    for (limit_bytes, hung_count) in [(500_000, 1), (20_000_000, 2)] {
+        let (_cluster, admin) = start_push_application(limit_bytes);
+        let hung_origins = Vec::from_iter((0..hung_count).map(|_| Origin::start()));
+        let _held_requests = Vec::from_iter(hung_origins.iter().map(|origin| {
+            admin.call("schedule", json!({ "url": origin.url, "count": 30, "size": 0 }));
+            origin.take_request()
+        }));
+        let origin = Origin::start();
+        admin.call("schedule", json!({ "url": origin.url, "count": 5, "size": 0 }));
+        (0..5).for_each(|_| drop(origin.take_request().respond(200, "")));
+    }
+}
