@@ -16,3 +16,7 @@ A client notices a node that freezes during an upload up to 2 s later than befor
 
 `slow-link.test.ts` of the conformance suite has the case for every client. `uploads.test.ts` and the core's `uploads.rs` have replies during an
 upload, and the refused call.
+
+An independent model tester of the fix saw the TypeScript test of the refused call fail in 7 of 20 runs. The test was wrong: it refuses every
+100 ms, so a random backoff could leave an attempt unanswered at the timeout, and `outcome_unknown` is then right. It now fixes the backoffs, and
+still fails if an answer does not end the upload. Uploads of 2 MB with events succeeded against this version's nodes and those of 0.4.0.

@@ -1,6 +1,6 @@
 // Which frames end the pause of the timeouts that an upload causes.
 
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { createPosition, Harness, settleCall } from "./harness.ts";
 
 const LARGE_ARGS = { text: "x".repeat(100_000) };
@@ -22,6 +22,9 @@ test("replies to earlier calls during an upload cause no timeout and no ping", a
 });
 
 test("a large call that is refused again and again times out", async () => {
+  // With these backoffs no attempt is unanswered at the timeout, which would make the outcome unknown.
+  const random = vi.spyOn(Math, "random").mockReturnValue(0.5);
+  onTestFinished(() => random.mockRestore());
   const harness = new Harness({ urls: ["http://a:1"], timeoutMs: 2_000 });
   const socket = await harness.acceptConnection();
   const onSettled = vi.fn();
