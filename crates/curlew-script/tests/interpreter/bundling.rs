@@ -154,3 +154,29 @@ fn a_function_called_through_a_module_namespace_gets_it_as_this() {
         "known issue: a call through a module's namespace has no receiver"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an unused declaration's conversion does not run")]
+fn an_unused_declaration_of_a_package_converts_its_operand() {
+    let index = "let count = 0; const key = { toString: () => String(++count) };
+        const unused = String(key); export const value = () => count;";
+    let result = deploy_with_package("{}", &[("index.js", index)]).call("read", "{}").unwrap();
+    assert_eq!(
+        format_result(Ok(result)),
+        "1",
+        "known issue: an unused declaration's conversion does not run"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a re-exported CommonJS module does not run")]
+fn a_commonjs_module_runs_if_none_of_its_re_exported_names_is_used() {
+    let index = "import state from './state.cjs'; export * from './plugin.cjs'; export const value = () => state.count;";
+    let files = [
+        ("index.js", index),
+        ("state.cjs", "exports.count = 0;"),
+        ("plugin.cjs", "exports.position = ++require('./state.cjs').count;"),
+    ];
+    let result = deploy_with_package("{}", &files).call("read", "{}").unwrap();
+    assert_eq!(format_result(Ok(result)), "1", "known issue: a re-exported CommonJS module does not run");
+}
