@@ -32,3 +32,21 @@ Both stored formats have two more optional fields, which 0.4.0 ignores. A state 
 
 `logins.test.ts` of the conformance suite runs the guide's own file, an empty prefix and `--jwt-issuer` through every client, with fixed and
 provided tokens and each form of the option. `saved-subject.test.ts` and the core's `subjects.rs` cover the stores.
+
+## An offline mutation ran as another service's user
+
+**Found by** an independent model tester of the fix, with the TypeScript and Kotlin clients. Driver `7` opened the store of staff member `7`, and
+saved a mutation while offline. The next client of the staff member committed it as `staff:7`.
+
+A token of another issuer is accepted until a `welcome` decides, and only a refused `welcome` deleted that client's mutations. Now they stay out of
+the store until the `welcome`. `saveState` and `awaitSaved` wait meanwhile, and a `close` fails them as `not_executed`. Refusing them at once was
+rejected: after an issuer's renaming, a program that exits at its first failure would never get its `welcome`.
+
+So the first client after a renaming saves nothing until it has connected. `saved-subject.test.ts` and `subjects.rs` show the bug.
+
+A mutation that precedes a provider's first token is still saved for the store's user. The client cannot know better then, and deleting it when the
+token arrives could lose a mutation whose save was confirmed. The option `subject` with its prefix excludes that.
+`persistence-known-issues.test.ts` has the test that is expected to fail. A state of 0.4.0 has no issuer, so the same holds for its first client.
+
+The tester also ran 40 combinations of TypeScript stores between 0.4.0 and this version against nodes of both, Kotlin stores of 0.4.0, and a
+refresh with another service's token, without a further find.

@@ -403,6 +403,7 @@ impl ClientCore {
     fn check_subject(&mut self, accept: impl FnOnce(&mut ClientSubject) -> bool) -> bool {
         let previous_identity = self.subject.create_identity(self.epoch);
         if accept(&mut self.subject) {
+            self.requests.set_saves_deferred(self.subject.has_unverified_issuer());
             if self.subject.create_identity(self.epoch) != previous_identity {
                 self.save_identity();
             }

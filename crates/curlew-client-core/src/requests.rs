@@ -150,6 +150,8 @@ pub(crate) struct Requests {
     save_queue: Option<Box<SaveQueue>>,
     /// The saved mutations that have no `first_send`.
     unprepared_ids: BTreeSet<RequestId>,
+    /// While saves are deferred, the pending mutations that are kept out of the store.
+    deferred_ids: Option<BTreeSet<RequestId>>,
 }
 
 impl Requests {
@@ -259,6 +261,21 @@ impl Requests {
         }
     }
 
+    /// Keeps new mutations out of the store if `is_deferred`, and otherwise saves those that were kept out.
+    pub(crate) fn set_saves_deferred(&mut self, is_deferred: bool) {
+        if is_deferred {
+            self.deferred_ids.get_or_insert_default();
+            return;
+        }
+        for id in self.deferred_ids.take().unwrap_or_default() {
+            self.save_mutation(id, None);
+        }
+    }
+
+    pub(crate) fn find_deferred_mutation(&self) -> Option<RequestId> {
+        self.deferred_ids.as_ref()?.first().copied()
+    }
+
     fn save_mutation(&mut self, id: RequestId, new_first_send: Option<FirstSend>) {
         let Some(queue) = &mut self.save_queue else { return };
         let request = self.pending.get_mut(&id).map(|request| &mut **request);
@@ -267,6 +284,10 @@ impl Requests {
         };
         *first_send = new_first_send;
         self.unprepared_ids.extend(first_send.is_none().then_some(id));
+        if let Some(deferred_ids) = &mut self.deferred_ids {
+            deferred_ids.insert(id);
+            return;
+        }
         let (name, args) = (name.clone(), args.clone());
         queue.save_mutation(id, SavedMutation { name, args, timeout: *timeout, first_send: *first_send });
     }
@@ -335,6 +356,9 @@ impl Requests {
         {
             queue.delete_mutation(id);
             self.unprepared_ids.remove(&id);
+            if let Some(deferred_ids) = &mut self.deferred_ids {
+                deferred_ids.remove(&id);
+            }
         }
         self.ready_queries.remove(&id);
         self.ready_mutations.remove(&id);

@@ -45,6 +45,7 @@ impl ClientCore {
             state.outcomes.iter().map(|(&id, outcome)| Notification::Reply { id, reply: outcome.to_reply() });
         self.notifications.extend(replies);
         self.requests.restore_mutations(now, state, &self.config);
+        self.requests.set_saves_deferred(self.subject.has_unverified_issuer());
         if has_new_identity {
             self.save_identity();
         }
@@ -59,6 +60,11 @@ impl ClientCore {
         {
             if is_closed { queue.request_write() } else { queue.request_delayed_write(now) }
         }
+    }
+
+    /// Returns whether mutations are kept out of the store until a `welcome` shows that it is this token's user's.
+    pub fn has_deferred_mutations(&self) -> bool {
+        self.requests.find_deferred_mutation().is_some()
     }
 
     /// Returns changes to write atomically and durably, if any are due. Then call [`finish_save`](Self::finish_save).
@@ -99,8 +105,11 @@ impl ClientCore {
         self.notifications.push_back(Notification::Reply { id, reply: error.into() });
     }
 
-    /// Ends the pending mutations that stay saved for the next client.
+    /// Ends the pending mutations, which stay saved for the next client unless their saves are deferred.
     pub(crate) fn close_saved_mutations(&mut self, cause: &CallError) {
+        while let Some(id) = self.requests.find_deferred_mutation() {
+            self.abandon_request(id, cause.clone());
+        }
         for id in self.requests.remove_saved_mutations() {
             self.notifications.push_back(Notification::Reply { id, reply: create_saved_error(cause).into() });
         }

@@ -67,7 +67,8 @@ impl Saver {
             self.answer_requests(request_ids, output);
             return true;
         }
-        let request_ids = std::mem::take(&mut self.request_ids);
+        let is_deferred = driver.core_mut().has_deferred_mutations();
+        let request_ids = if is_deferred { Vec::new() } else { std::mem::take(&mut self.request_ids) };
         let Some(changes) = driver.core_mut().start_save() else {
             // Everything is saved, unless the last write failed and its backoff runs.
             self.answer_requests(request_ids, output);

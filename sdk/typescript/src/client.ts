@@ -3,6 +3,7 @@
 import { readRetryAfterMs } from "./backoffs.ts";
 import { copyCall } from "./calls.ts";
 import { type Codec, jsonCodec, measureEncodedBytes } from "./codec.ts";
+import { DeferredSaves } from "./deferred-saves.ts";
 import { DelayProbe } from "./delay-probe.ts";
 import { CurlewError, createSystemError, isTransient } from "./errors.ts";
 import { LiveStore } from "./live-store.ts";
@@ -74,6 +75,7 @@ export class CurlewClient {
   private branchSuffix = "";
   private session = createSessionId();
   private readonly persistence: Persistence | undefined;
+  private readonly deferredSaves = new DeferredSaves();
   private readonly memberships = new Memberships(() => this.persistence?.scheduleSave());
   /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
   private streamCursor: string | undefined;
@@ -121,7 +123,7 @@ export class CurlewClient {
       limits,
       () => this.flushRequests(),
       saved && {
-        saveMutation: (request) => this.persistence?.saveMutation(request.id, captureMutation(request)),
+        saveMutation: (request) => this.saveMutation(request),
         getLowestSavedId: (session) => saved.slot.getLowestSavedId(session),
       },
     );
@@ -233,7 +235,14 @@ export class CurlewClient {
   /** Resolves once the present state is in the storage of `persistence`, also after `close`. */
   async saveState(): Promise<void> {
     if (this.persistence === undefined) throw new Error("the client has no persistence option");
+    if (!this.deferredSaves.isEmpty) await this.deferredSaves.waitUntilEmpty();
     await this.persistence.saveState();
+  }
+
+  /** The next client would send a saved mutation as the state's user, who may not be this token's. */
+  private saveMutation(request: Request): void {
+    if (this.subject.hasUnverifiedIssuer) this.deferredSaves.addRequest(request);
+    else this.persistence?.saveMutation(request.id, captureMutation(request));
   }
 
   private createPersistence(slot: OwnedSlot, options: PersistenceOptions): Persistence {
@@ -370,7 +379,8 @@ export class CurlewClient {
   private async reportFailure(request: Request, cause: CurlewError, reject: Request["reject"]) {
     let error = cause;
     const isNotExecuted = cause.outcome === "not_executed" && cause.seq === undefined;
-    if (this.persistence && isRetriedMutation(request) && isNotExecuted) {
+    const wasDeferred = this.deferredSaves.removeRequest(request);
+    if (this.persistence && isRetriedMutation(request) && isNotExecuted && !wasDeferred) {
       // The mutation of another subject than the saved state's leaves the slot at once.
       const isKept = this.subject.isConfirmed || !this.subject.isKnown || cause.code !== "invalid_token";
       error = await this.persistence.saveFailure(request.id, isKept ? captureMutation(request) : null, cause);
@@ -430,6 +440,7 @@ export class CurlewClient {
 
   private handleWelcome({ name, epoch, branch, subject = null }: WelcomeFrame): void {
     if (!this.checkSubject(() => this.subject.acceptWelcome(subject))) return;
+    for (const request of this.deferredSaves.takeRequests()) this.saveMutation(request);
     this.node = name;
     this.isWelcoming = true;
     if (epoch !== this.epoch) this.enterEpoch(epoch);

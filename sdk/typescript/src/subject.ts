@@ -26,6 +26,8 @@ export function canAdoptMutations(client: SavedSubject, slot: SavedSubject): boo
 export class ClientSubject {
   /** Whether this client's own options or token have named the user, and not only the saved state. */
   isConfirmed = false;
+  /** Whether the first token has another issuer than the saved state, and no `welcome` has been accepted. */
+  hasUnverifiedIssuer = false;
   /** The claims of the last accepted token. */
   private claims: TokenClaims | undefined;
   private hasOption = false;
@@ -51,6 +53,7 @@ export class ClientSubject {
       saved.issuer ??= claims.iss;
       const isSameIssuer = claims.iss === saved.issuer;
       this.isConfirmed = isSameIssuer || (this.isConfirmed && this.claims !== undefined);
+      this.hasUnverifiedIssuer ||= !isSameIssuer && this.claims === undefined;
       // Two issuers may share their subjects, which only a comparison of two `welcome` frames shows.
       if (!isSameIssuer && saved.clusterSubject === undefined) return false;
     } else if (!(this.hasOption && saved.subject?.endsWith(claims.sub))) {
@@ -68,6 +71,7 @@ export class ClientSubject {
     saved.clusterSubject = subject;
     if (saved.issuer !== undefined && claims) saved.issuer = claims.iss;
     this.isConfirmed = true;
+    this.hasUnverifiedIssuer = false;
     return true;
   }
 

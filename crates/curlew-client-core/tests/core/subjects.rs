@@ -69,3 +69,46 @@ fn a_log_of_0_4_0_belongs_to_the_subject_of_its_welcome() {
         assert_eq!(run_client(&mut state.clone(), subject, "staff", Some(subject)), 2);
     }
 }
+
+/// Starts a client with a fixed token of `issuer`, on the store of `staff:ann`, and submits a mutation.
+fn start_with_other_issuer(state: &mut SavedState, issuer: &str) -> Harness {
+    run_client(state, "ann", "staff", Some("staff:ann"));
+    let claims = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"iss": "{issuer}", "sub": "ann"}}"#));
+    let token = Some(format!("header.{claims}.signature"));
+    let mut harness = Harness::new(ClientCore::new(CoreConfig::default(), ENDPOINT_COUNT, token, 1));
+    harness.core.restore_state(harness.now, state.clone()).unwrap();
+    harness.start_mutation();
+    harness
+}
+
+fn count_saved_mutations(harness: &mut Harness, state: &mut SavedState) -> usize {
+    while let Some(changes) = harness.core.start_save() {
+        state.apply_changes(changes);
+        harness.core.finish_save(harness.now, true);
+    }
+    state.mutations.len()
+}
+
+#[test]
+fn another_services_user_saves_no_mutation_while_offline() {
+    let mut state = SavedState::default();
+    let mut harness = start_with_other_issuer(&mut state, "drivers");
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+    assert!(harness.core.has_deferred_mutations());
+    harness.core.close();
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+    assert!(!harness.core.has_deferred_mutations());
+}
+
+#[test]
+fn a_new_issuers_mutation_is_saved_after_the_welcome() {
+    let mut state = SavedState::default();
+    let mut harness = start_with_other_issuer(&mut state, "renamed");
+    let mut welcome = create_welcome(EPOCH, None);
+    if let ServerFrame::Welcome { subject, .. } = &mut welcome {
+        *subject = Some("staff:ann".into());
+    }
+    harness.reconnect(welcome);
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 2);
+    assert!(!harness.core.has_deferred_mutations());
+}

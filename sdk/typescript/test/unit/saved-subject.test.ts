@@ -54,3 +54,29 @@ test.for([false, true])(
     expect(storage.text).toContain("ssaved");
   },
 );
+
+test("another service's user saves none while offline", async () => {
+  const storage = new TestStorage();
+  await saveMutation(storage, true);
+  const { harness, outcome } = await startMutation(storage, "drivers", "offline");
+  const onSaved = vi.fn();
+  harness.client.saveState().then(onSaved);
+  await vi.advanceTimersByTimeAsync(100);
+  expect(onSaved).not.toHaveBeenCalled();
+  expect(storage.text).not.toContain("offline");
+  harness.client.close();
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await outcome).toMatchObject({ outcome: "not_executed" });
+  expect(onSaved).toHaveBeenCalled();
+  expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
+});
+
+test("a new issuer's mutation is saved after the welcome, although it cannot be sent yet", async () => {
+  const storage = new TestStorage();
+  await saveMutation(storage, true);
+  const { harness } = await startMutation(storage, "renamed", "deferred");
+  const savedText = harness.client.saveState().then(() => storage.text);
+  await harness.acceptConnection({ subject: "staff:ann" });
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await savedText).toContain("deferred");
+});

@@ -1,0 +1,106 @@
+// Open bugs of saved state. Each test asserts the right behaviour.
+
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { describe, expect, onTestFinished, test, vi } from "vitest";
+import { ClientStore, FileStorage } from "../../src/node.ts";
+import { expectKnownIssue } from "../known-issue.ts";
+import { createPosition, Harness, settleCall } from "./harness.ts";
+import {
+  commitMutations,
+  connectAnn,
+  createToken,
+  readAppState,
+  startAnn,
+  startClient,
+  TestStorage,
+} from "./saved-state.ts";
+
+/** Runs the fake timers while the client writes real files. */
+async function waitForSave({ client }: Harness): Promise<void> {
+  const save = client.saveState();
+  const onSettled = vi.fn();
+  save.then(onSettled, onSettled);
+  await vi.waitUntil(() => onSettled.mock.calls.length > 0, { interval: 1, timeout: 30_000 });
+  await save;
+}
+
+async function closeClient(harness: Harness): Promise<void> {
+  harness.client.close();
+  await waitForSave(harness);
+}
+
+describe("known issue", () => {
+  test("a listener that closes the client and then applies its event loses no event", async () => {
+    const storage = new TestStorage();
+    const startListener = (seqs: number[], onEvent: (event: { seq: number }) => void) =>
+      startAnn(storage, { captureState: () => seqs, subscriptions: [{ rooms: "feed", onEvent }] });
+    const firstSeqs: number[] = [];
+    const first = await startListener(firstSeqs, ({ seq }) => {
+      first.client.close();
+      firstSeqs.push(seq);
+    });
+    const firstSocket = await connectAnn(first);
+    firstSocket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+    firstSocket.deliverEvent("feed", 2);
+    await vi.advanceTimersByTimeAsync(100);
+    expect(firstSeqs).toEqual([2]);
+
+    const seqs = (await readAppState(storage)) as number[];
+    const socket = await connectAnn(await startListener(seqs, ({ seq }) => seqs.push(seq)));
+    const resumes = socket.takeFrames("resume");
+    expect(resumes).toHaveLength(1);
+    for (const { id, cursor } of resumes) {
+      socket.deliverFrame({ joined: { id, ...createPosition(2) } });
+      if (cursor === createPosition(1).cursor) socket.deliverEvent("feed", 2);
+    }
+    expectKnownIssue(() => expect(seqs).toEqual([2]));
+  });
+
+  test("a stalled adopter of a FileStorage holds up no later client", { timeout: 120_000 }, async () => {
+    const directory = mkdtempSync(join(tmpdir(), "curlew-adopter-"));
+    onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
+    const startMutation = async (name: string) => {
+      const store = await ClientStore.open(new FileStorage(directory), "key");
+      const harness = new Harness({ token: createToken("ann"), persistence: { store } });
+      settleCall(harness.client.mutate(name, {}, { timeoutMs: Infinity }));
+      await waitForSave(harness);
+      return harness;
+    };
+    await closeClient(await startMutation("orphaned"));
+    // It never connects, so it finishes no adopted mutation.
+    const adopter = await startMutation("stalled");
+    const later = await startMutation("later");
+    const socket = await connectAnn(later);
+    const names: string[] = [];
+    for (let step = 0; step < 16; step++) {
+      await vi.advanceTimersByTimeAsync(500);
+      await waitForSave(later);
+      names.push(...(await commitMutations(socket)).map(({ name }) => name));
+    }
+    expect(later.client.state.status).toBe("connected");
+    await closeClient(later);
+    await closeClient(adopter);
+    expectKnownIssue(() => expect(names).toContain("later"));
+  });
+
+  test("a mutation that precedes the first token does not run as the store's earlier user", async () => {
+    const storage = new TestStorage();
+    const startStaff = () => startClient(storage, {}, createToken("ann", "staff"));
+    const staff = await startStaff();
+    await staff.acceptConnection({ subject: "staff:ann" });
+    await closeClient(staff);
+    const token = async () => createToken("ann", "drivers");
+    const driver = new Harness({ token, persistence: { store: await ClientStore.open(storage, "key") } });
+    settleCall(driver.client.mutate("foreign"));
+    await vi.advanceTimersByTimeAsync(100);
+    await closeClient(driver);
+    const next = await startStaff();
+    settleCall(next.client.mutate("own"));
+    const frames = await commitMutations(await next.acceptConnection({ subject: "staff:ann" }));
+    const names = frames.map(({ name }) => name);
+    expect(names).toContain("own");
+    expectKnownIssue(() => expect(names).toEqual(["own"]));
+  });
+});
