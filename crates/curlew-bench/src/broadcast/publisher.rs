@@ -20,6 +20,7 @@ use crate::worker::calls::is_caused_by_fault;
 use crate::{BenchError, Clock};
 
 /// Where the events are sent.
+#[allow(clippy::large_enum_variant, reason = "a run has one")]
 pub enum Destination {
     /// A cluster, over one session, which commits its mutations in the order in which they were sent.
     Cluster(ClusterAccess),
