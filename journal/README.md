@@ -107,6 +107,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [One ordered stream per connection, across joins and node switches](gateway-streams.md)
 - [Version ranges and tagged messages](versioned-messages.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Cluster version 2](cluster-version-2.md)
 - [One flow control on links, and budgets for rooms and the gateway credential](link-flow-control.md)
 - [A call's cost in its gateway, and a gateway's own overload](gateway-call-cost.md)
 - [Light callers beside a flood, and what limits gateways on one machine](gateway-limits.md)
@@ -189,6 +190,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [The independent test of live queries](live-queries-audit.md)
 - [Audit of the rewritten engine](rewritten-engine-audit.md)
 - [Audit of release 0.4.0](final-audit.md)
+- [Outside tests of 0.4.0 and of its fixes](outside-tests-of-the-fixes.md)
 - [A review of the seams between crates](code-review.md)
 - [Second reading of the second design's unsafe code](second-reading.md)
 - [A second reading of the changed tests](changed-tests.md)

@@ -75,3 +75,33 @@ Other costs, from single runs on a busy machine or from the design:
 | Formats | Batch version 5, hard state versions 2 and 3, checkpoint metadata version 2, cursors that name a branch, and new peer and link protocols. |
 
 Each `bug-*.md` names its own costs in availability and format.
+
+## Release 0.5.0
+
+5aa3838 and 7f83aa03 ran alternately, three times each, in release builds on one otherwise idle 32-core AMD EPYC virtual machine. No run had a violation or
+a failed call. Each run was
+
+```sh
+curlew-bench peak --rows 2000000 --duration-s 12
+curlew-bench failover --rows 1000000 --tasks 400000 --connections 15000 --kills 3 --duration-s 24
+curlew-bench transfer --duration-s 6
+curlew-bench hot-room --rows 700000 --duration-s 6
+```
+
+| | 5aa3838 | 7f83aa03 |
+|---|--:|--:|
+| `peak`, write p50, ms | 4.67, 4.39, 4.40 | 4.12, 4.26, 4.35 |
+| `peak`, write p99, ms | 10.3, 7.6, 7.7 | 7.3, 7.5, 7.7 |
+| `peak`, server cores | 9.1, 8.6, 8.6 | 7.9, 8.4, 8.6 |
+| `failover`, write p99, ms | 15.0, 13.9, 14.0 | 12.4, 18.6, 12.6 |
+| `failover`, longest write stall, ms | 14, 16, 14 | 18, 72, 14 |
+| `transfer`, uniform, thousand writes a second | 410, 387, 388 | 386, 375, 385 |
+| `transfer`, Zipf, thousand writes a second | 248, 231, 258 | 221, 221, 219 |
+| `hot-room`, delivery p99, ms | 116, 113, 113 | 109, 110, 114 |
+| `hot-room`, write p99, ms | 12.2, 10.4, 11.2 | 11.3, 10.1, 8.6 |
+
+`peak` and `hot-room` show no cost. `transfer` on hot keys is 11% slower by the medians, and the ranges do not overlap. The uniform case is 1 to 6% slower. The
+cause was not profiled. One failover of the nine stalled writes for 72 ms, which was not examined.
+
+Not measured: large TLS output, which takes four times the system calls; keyed HTTP calls, whose fingerprints take about seven tree writes in place of two; and
+the archive, which now reads every file back. The changelog lists each cost in availability, and each file in [bugs/](bugs) has its own.
