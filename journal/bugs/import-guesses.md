@@ -20,3 +20,14 @@ Two refusals are fixed with them. `--delimiter` settles a tie between delimiters
 **Cost.** More files need a flag, which the error names. The commonest is a CSV file without any quote or byte-order mark whose only empty cells are nullable or defaulted strings: it needs `--escapes quotes`. pandas' files need `--default ''` if a required string is empty. A time range in the ISO form `T08:00-12:00` is still read as a time with an offset.
 
 **Tests.** The last five of `commands/import/tests.rs`, `null_the_empty_string_and_the_default_are_told_apart_or_refused`, and `time::tests`.
+
+## Two files that still passed
+
+**Found by** a second independent model tester of the fix.
+
+- A second header became a row, and later cells went to other fields, if it moved an ignored column or named another field. It was compared only
+  with the first header's fields. Now a row is also refused if it has several filled cells, and each names a different field or ignored column.
+  Real data of that form needs JSON lines. `a_second_header_with_other_columns_is_refused` shows it.
+- With `--trailing-delimiter`, a file of one column kept `|` or `;` in its values. Its header has no delimiter, so the comma was assumed, and the
+  extra cell was optional. Now such a file's rows need it, and the error names `--delimiter`.
+  `a_trailing_delimiter_is_never_part_of_the_only_cell` shows it.

@@ -51,6 +51,8 @@ pub struct Header {
     pub may_be_text_export: bool,
     pub record: Record,
     pub headings: Vec<Heading>,
+    /// The normalized names of the table's fields and of the ignored columns.
+    pub valid_names: Vec<String>,
 }
 
 /// Returns the delimiters to try. The first one applies to a file with one column.
@@ -96,15 +98,18 @@ fn is_padded(header: &Record) -> bool {
 impl Header {
     /// The header is the first row of `start` that names the most fields, with any delimiter.
     pub fn find(start: &[u8], schema: &TableSchema, options: &ReadOptions) -> anyhow::Result<Self> {
-        if !options.columns.is_empty() {
-            return Self::create_from_columns(start, schema, options);
-        }
-        let header = Self::find_with_padding(start, schema, options, false)?;
-        if is_padded(&header.record) {
-            Self::find_with_padding(start, schema, options, true)
+        let mut header = if options.columns.is_empty() {
+            Self::find_with_padding(start, schema, options, false)?
         } else {
-            Ok(header)
+            Self::create_from_columns(start, schema, options)?
+        };
+        if is_padded(&header.record) {
+            header = Self::find_with_padding(start, schema, options, true)?;
         }
+        let field_names = schema.columns().map(|column| &*column.name);
+        let names = field_names.chain(options.ignore_column.iter().map(String::as_str));
+        header.valid_names = names.map(normalize_name).collect();
+        Ok(header)
     }
 
     /// The delimiter is the only one that gives each of the first rows a cell for each of `--columns`.
@@ -230,6 +235,18 @@ impl Header {
         // One cell is little evidence, so quotes make it a value.
         names.len() == columns.count()
             && (names.len() > 1 || (names.len() == 1 && !record.iter_cells().any(|cell| cell.is_literal)))
+    }
+
+    /// Returns whether `record` has several filled cells, and each is a different one of `valid_names`.
+    pub fn is_other_header(&self, record: &Record) -> bool {
+        let mut names = BTreeSet::new();
+        let has_only_names = record.iter_cells().filter(|cell| !cell.is_blank()).all(|cell| {
+            let Ok(text) = str::from_utf8(cell.bytes) else { return false };
+            let normalize = || iter_significant_characters(text).flat_map(char::to_lowercase);
+            let name = self.valid_names.iter().find(|name| !name.is_empty() && name.chars().eq(normalize()));
+            name.is_some_and(|name| names.insert(name))
+        });
+        has_only_names && names.len() > 1
     }
 
     /// A row may omit the cells under the empty headings at the header's end.

@@ -79,7 +79,7 @@ struct CsvRow<'a> {
 impl CsvRow<'_> {
     fn write_object(&mut self, output: &mut Vec<u8>) -> anyhow::Result<()> {
         let Self { header, options, record, line, .. } = *self;
-        if *record == header.record || header.is_repeated_by(record) {
+        if *record == header.record || header.is_repeated_by(record) || header.is_other_header(record) {
             ensure!(header.line > 0, "it is a header, but --columns is for a file without one");
             bail!("it repeats the header of line {}", header.line);
         }
@@ -97,6 +97,12 @@ impl CsvRow<'_> {
             self.observations.export_evidence.observe_row(header, options, record, line);
         }
         let cell_count = record.iter_cells().len();
+        // A header of one column has no delimiter, so the assumed one may be wrong.
+        ensure!(
+            !(options.trailing_delimiter && header.headings.len() == 2 && cell_count == 1),
+            "it does not end with {:?}, which --trailing-delimiter needs; pass the file's --delimiter",
+            char::from(header.delimiter)
+        );
         let create_count_error = || {
             let (expected_count, delimiter) = (header.headings.len(), char::from(header.delimiter));
             let advice = match options.escapes {

@@ -422,6 +422,37 @@ async fn a_header_is_never_imported_as_a_row() {
 }
 
 #[tokio::test]
+async fn a_second_header_with_other_columns_is_refused() {
+    let text_type = json!({ "nullable": "string" });
+    let schema = create_table(json!([
+        { "name": "id", "type": "string" },
+        { "name": "depot", "type": text_type }, { "name": "route", "type": text_type },
+    ]));
+    for (file, is_refused) in [
+        ("id,depot,Remarks\na,b,c\nRemarks,id,depot\nd,e,f", true),
+        ("id,depot\na,b\nID,Route\nc,d", true),
+        ("id,depot\na,b\nroute,route\ndepot,c", false),
+    ] {
+        let options = ReadOptions { ignore_column: vec!["Remarks".into()], ..ReadOptions::default() };
+        let error = read_table(schema.clone(), file.into(), Format::Csv, options).await.err();
+        assert_eq!(error.is_some(), is_refused, "{file:?}: {error:?}");
+        assert!(error.is_none_or(|error| error.contains("line 3: it repeats the header of line 1")));
+    }
+}
+
+#[tokio::test]
+async fn a_trailing_delimiter_is_never_part_of_the_only_cell() {
+    let (string, flag) = (json!("string"), "--trailing-delimiter");
+    check_cases(&[
+        (&string, "value\na|\nb|", &[flag], "line 2: it does not end with ','"),
+        (&string, "a;\nb;", &[flag, "--columns=value"], "line 1: it does not end with ','"),
+        (&string, "value\na|\nb|", &[flag, "--delimiter=|"], r#"["a","b"]"#),
+        (&string, "value\na,\nb,", &[flag], r#"["a","b"]"#),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn a_flag_settles_hexadecimal_text_and_a_tie_between_delimiters() {
     let [string, bytes] = ["string", "bytes"].map(|name| json!(name));
     let flags = ["--columns=id,value", "--escapes=backslashes", "--delimiter=tab"];
