@@ -50,3 +50,18 @@ token arrives could lose a mutation whose save was confirmed. The option `subjec
 
 The tester also ran 40 combinations of TypeScript stores between 0.4.0 and this version against nodes of both, Kotlin stores of 0.4.0, and a
 refresh with another service's token, without a further find.
+
+## Two more faults before the first `welcome`
+
+**Found by** a second independent model tester of the fix, with the TypeScript client. The Rust core had both too.
+
+- An offline client of driver `7` deleted a saved mutation of staff member `7` at its timeout, and reported it to the driver. Restored mutations
+  had their deadlines whoever the token's user was. Now they do not time out while the issuer is unverified. Adopting nothing was rejected,
+  because a provider's token can arrive after the adoption.
+- `saveState()` resolved for a deferred mutation that `close()` or a timeout had failed, and that was never saved. It waited only until no
+  mutation was deferred. Now it rejects after its write, and so does `awaitSaved()`. The test of the first fix had asserted the wrong result.
+
+`saved-subject.test.ts`, `subjects.rs` and `a_save_fails_if_its_deferred_mutation_is_never_saved` show them.
+
+Still open: the Rust core reports a store's saved outcomes, and the Kotlin client lists its restored calls, before a `welcome` has verified the
+issuer. Holding them back changes when those calls are listed. `another_services_user_gets_no_saved_outcome` is expected to fail.

@@ -11,3 +11,7 @@ repeat the events that the saved state already reflects.
 
 The saved state has one more optional field, `gapReason`. The notice goes to all resumed subscriptions of the next client, and so can cost a
 needless reload. The Kotlin client saves no cursor, and the others save nothing. `pending-gaps.test.ts` shows it.
+
+A second independent model tester of the fix found that the repeated notice was lost if a synchronous `onGap` called `close()`, although a first
+notice was kept then. The client cleared `hasSavedGap` before it captured the final state. Now a closed client keeps it. The last test of
+`pending-gaps.test.ts` shows it.

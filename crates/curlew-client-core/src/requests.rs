@@ -130,7 +130,7 @@ impl SendContext {
 pub(crate) struct Requests {
     last_id: RequestId,
     pending: BTreeMap<RequestId, Box<Request>>,
-    /// The `base_deadline` and id of each pending request.
+    /// The `base_deadline` and id of each pending request that can time out.
     deadlines: BTreeSet<(Duration, RequestId)>,
     pending_bytes: usize,
     mutation_ids: BTreeSet<RequestId>,
@@ -152,6 +152,8 @@ pub(crate) struct Requests {
     unprepared_ids: BTreeSet<RequestId>,
     /// While saves are deferred, the pending mutations that are kept out of the store.
     deferred_ids: Option<BTreeSet<RequestId>>,
+    /// How many mutations have failed while they were kept out of the store.
+    pub(crate) deferred_failure_count: u64,
 }
 
 impl Requests {
@@ -262,7 +264,19 @@ impl Requests {
     }
 
     /// Keeps new mutations out of the store if `is_deferred`, and otherwise saves those that were kept out.
+    /// Meanwhile the restored mutations may be another user's, and so do not time out.
     pub(crate) fn set_saves_deferred(&mut self, is_deferred: bool) {
+        if is_deferred == self.deferred_ids.is_some() {
+            return;
+        }
+        // No `welcome` has been accepted, so only a restored mutation has an attempt.
+        for (&id, request) in self.pending.iter().filter(|(_, request)| request.unrefused_attempt_count > 0) {
+            if is_deferred {
+                self.deadlines.remove(&(request.base_deadline, id));
+            } else {
+                self.deadlines.insert((request.base_deadline, id));
+            }
+        }
         if is_deferred {
             self.deferred_ids.get_or_insert_default();
             return;
@@ -357,7 +371,7 @@ impl Requests {
             queue.delete_mutation(id);
             self.unprepared_ids.remove(&id);
             if let Some(deferred_ids) = &mut self.deferred_ids {
-                deferred_ids.remove(&id);
+                self.deferred_failure_count += u64::from(deferred_ids.remove(&id));
             }
         }
         self.ready_queries.remove(&id);

@@ -67,6 +67,11 @@ impl ClientCore {
         self.requests.find_deferred_mutation().is_some()
     }
 
+    /// Returns how many of those mutations have failed, and so were never saved.
+    pub fn get_deferred_failure_count(&self) -> u64 {
+        self.requests.deferred_failure_count
+    }
+
     /// Returns changes to write atomically and durably, if any are due. Then call [`finish_save`](Self::finish_save).
     pub fn start_save(&mut self) -> Option<Vec<StateChange>> {
         self.requests.get_save_queue()?.start_write()

@@ -212,7 +212,10 @@ impl NativeClient {
     /// Returns the id of a `SaveEnded`, which follows once every mutation so far is on the disk.
     /// Returns nothing if the client has no store, or has released it.
     pub fn request_save(&self) -> Option<u64> {
-        let id = self.state.lock().saver.as_mut().map(Saver::request_save);
+        let mut state = self.state.lock();
+        let failure_count = state.driver.core_mut().get_deferred_failure_count();
+        let id = state.saver.as_mut().map(|saver| saver.request_save(failure_count));
+        drop(state);
         self.waker.wake();
         id
     }
@@ -307,4 +310,58 @@ impl State {
 
 fn convert_timeout(timeout_ms: u64) -> Duration {
     if timeout_ms == 0 { Duration::MAX } else { Duration::from_millis(timeout_ms) }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_client_core::{Identity, StateChange};
+
+    use super::*;
+
+    /// Its claims are `{"iss":"new","sub":"ann"}`.
+    const TOKEN: &str = "header.eyJpc3MiOiJuZXciLCJzdWIiOiJhbm4ifQ.signature";
+
+    #[test]
+    fn a_save_fails_if_its_deferred_mutation_is_never_saved() {
+        let directory = tempfile::tempdir().unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let identity = Identity {
+            subject: Some("ann".into()),
+            epoch: Default::default(),
+            issuer: Some("old".into()),
+            cluster_subject: Some("ann".into()),
+        };
+        FileStore::open(directory.path())
+            .unwrap()
+            .write_changes(vec![StateChange::Identity(identity)])
+            .unwrap();
+        let client = NativeClient::new(NativeOptions {
+            urls: vec![format!("http://{}", listener.local_addr().unwrap())],
+            token: Some(TOKEN.into()),
+            has_token_provider: false,
+            subject: None,
+            store_directory: Some(directory.path().to_str().unwrap().into()),
+            saves_outcomes: false,
+            trusted_certificates: None,
+            heartbeat_ms: None,
+            retries_overloaded: true,
+            max_pending_requests: 16,
+            max_pending_bytes: 1 << 20,
+        })
+        .unwrap();
+        let args = Value::from_payload(&curlew_types::Payload::from_value(&0).unwrap());
+        client.submit_call(CallKind::Mutation, "add".into(), args, 0, true).unwrap();
+        let earlier_id = client.request_save().unwrap();
+        client.shut_down();
+        let later_id = client.request_save().unwrap();
+        let batches = std::iter::repeat_with(|| client.wait_for_notifications());
+        let notifications = batches.take_while(|batch| !batch.is_empty()).flatten();
+        let saves: Vec<_> = notifications
+            .filter_map(|notification| match notification {
+                NativeNotification::SaveEnded { id, error } => Some((id, error.is_none())),
+                _ => None,
+            })
+            .collect();
+        assert_eq!(saves, [(earlier_id, false), (later_id, true)]);
+    }
 }

@@ -10,9 +10,15 @@ use tokio::task::JoinHandle;
 use crate::NativeNotification;
 use crate::store::FileStore;
 
+struct SaveRequest {
+    id: u64,
+    /// The core's count at the time of the request.
+    deferred_failure_count: u64,
+}
+
 struct Write {
     task: JoinHandle<(FileStore, io::Result<()>)>,
-    request_ids: Vec<u64>,
+    requests: Vec<SaveRequest>,
 }
 
 /// The store is in `store` or in `write`.
@@ -20,7 +26,7 @@ pub(crate) struct Saver {
     store: Option<FileStore>,
     write: Option<Write>,
     /// The requests that wait for the next write.
-    request_ids: Vec<u64>,
+    requests: Vec<SaveRequest>,
     last_request_id: u64,
     /// Why the last write failed, if it did.
     last_error: Option<String>,
@@ -28,18 +34,12 @@ pub(crate) struct Saver {
 
 impl Saver {
     pub(crate) fn new(store: FileStore) -> Self {
-        Self {
-            store: Some(store),
-            write: None,
-            request_ids: Vec::new(),
-            last_request_id: 0,
-            last_error: None,
-        }
+        Self { store: Some(store), write: None, requests: Vec::new(), last_request_id: 0, last_error: None }
     }
 
-    pub(crate) fn request_save(&mut self) -> u64 {
+    pub(crate) fn request_save(&mut self, deferred_failure_count: u64) -> u64 {
         self.last_request_id += 1;
-        self.request_ids.push(self.last_request_id);
+        self.requests.push(SaveRequest { id: self.last_request_id, deferred_failure_count });
         self.last_request_id
     }
 
@@ -57,21 +57,21 @@ impl Saver {
         if let Some(write) = &mut self.write {
             let Poll::Ready(joined) = write.task.poll_unpin(context) else { return false };
             let (store, result) = joined.expect("a write does not panic");
-            let (request_ids, now) = (std::mem::take(&mut write.request_ids), driver.now());
+            let (requests, now) = (std::mem::take(&mut write.requests), driver.now());
             driver.core_mut().finish_save(now, result.is_ok());
             (self.store, self.write) = (Some(store), None);
             let error = result.err().map(|error| error.to_string());
             if std::mem::replace(&mut self.last_error, error.clone()) != error {
                 output.push(NativeNotification::StoreStatus { error });
             }
-            self.answer_requests(request_ids, output);
+            self.answer_requests(requests, driver, output);
             return true;
         }
         let is_deferred = driver.core_mut().has_deferred_mutations();
-        let request_ids = if is_deferred { Vec::new() } else { std::mem::take(&mut self.request_ids) };
+        let requests = if is_deferred { Vec::new() } else { std::mem::take(&mut self.requests) };
         let Some(changes) = driver.core_mut().start_save() else {
             // Everything is saved, unless the last write failed and its backoff runs.
-            self.answer_requests(request_ids, output);
+            self.answer_requests(requests, driver, output);
             return false;
         };
         let mut store = self.store.take().expect("no write has the store");
@@ -79,13 +79,21 @@ impl Saver {
             let result = store.write_changes(changes);
             (store, result)
         });
-        self.write = Some(Write { task, request_ids });
+        self.write = Some(Write { task, requests });
         true
     }
 
-    fn answer_requests(&self, ids: Vec<u64>, output: &mut Vec<NativeNotification>) {
-        output.extend(
-            ids.into_iter().map(|id| NativeNotification::SaveEnded { id, error: self.last_error.clone() }),
-        );
+    fn answer_requests(
+        &self,
+        requests: Vec<SaveRequest>,
+        driver: &mut Driver,
+        output: &mut Vec<NativeNotification>,
+    ) {
+        let failure_count = driver.core_mut().get_deferred_failure_count();
+        output.extend(requests.into_iter().map(|SaveRequest { id, deferred_failure_count }| {
+            let error = (deferred_failure_count != failure_count)
+                .then(|| "a mutation failed unsaved, before a node had accepted the token's issuer".into());
+            NativeNotification::SaveEnded { id, error: error.or_else(|| self.last_error.clone()) }
+        }));
     }
 }

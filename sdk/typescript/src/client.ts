@@ -125,6 +125,7 @@ export class CurlewClient {
       saved && {
         saveMutation: (request) => this.saveMutation(request),
         getLowestSavedId: (session) => saved.slot.getLowestSavedId(session),
+        mayBelongToOtherUser: (request) => this.subject.hasUnverifiedIssuer && isRestored(request),
       },
     );
     this.liveStore = new LiveStore({
@@ -235,8 +236,11 @@ export class CurlewClient {
   /** Resolves once the present state is in the storage of `persistence`, also after `close`. */
   async saveState(): Promise<void> {
     if (this.persistence === undefined) throw new Error("the client has no persistence option");
-    if (!this.deferredSaves.isEmpty) await this.deferredSaves.waitUntilEmpty();
-    await this.persistence.saveState();
+    try {
+      if (!this.deferredSaves.isEmpty) await this.deferredSaves.waitUntilEmpty();
+    } finally {
+      await this.persistence.saveState();
+    }
   }
 
   /** The next client would send a saved mutation as the state's user, who may not be this token's. */
@@ -379,7 +383,7 @@ export class CurlewClient {
   private async reportFailure(request: Request, cause: CurlewError, reject: Request["reject"]) {
     let error = cause;
     const isNotExecuted = cause.outcome === "not_executed" && cause.seq === undefined;
-    const wasDeferred = this.deferredSaves.removeRequest(request);
+    const wasDeferred = this.deferredSaves.failRequest(request, cause);
     if (this.persistence && isRetriedMutation(request) && isNotExecuted && !wasDeferred) {
       // The mutation of another subject than the saved state's leaves the slot at once.
       const isKept = this.subject.isConfirmed || !this.subject.isKnown || cause.code !== "invalid_token";
@@ -611,7 +615,8 @@ export class CurlewClient {
       this.rooms.unpinRooms(id, true);
       const { hasSavedGap, gapReason: reason = "state_changed_after_close" } = this.memberships;
       if (hasSavedGap) this.handleGap({ rooms: this.rooms.listAddresses(), reason, seq });
-      this.memberships.hasSavedGap = false;
+      // A listener that has closed the client may not have reloaded the state.
+      if (this.currentState.status !== "closed") this.memberships.hasSavedGap = false;
       this.finishResume();
       return;
     }

@@ -4,7 +4,7 @@ import type { Request } from "./requests.ts";
 
 export class DeferredSaves {
   private readonly requests = new Set<Request>();
-  private readonly waiters: (() => void)[] = [];
+  private readonly waiters: { resolve(): void; reject(error: Error): void }[] = [];
 
   get isEmpty(): boolean {
     return this.requests.size === 0;
@@ -14,18 +14,22 @@ export class DeferredSaves {
     this.requests.add(request);
   }
 
-  /** Returns whether the save of `request` was deferred. */
-  removeRequest(request: Request): boolean {
+  /** Returns whether the save of `request` was deferred. If so, it never happens, and each waiter gets `error`. */
+  failRequest(request: Request, error: Error): boolean {
     const wasDeferred = this.requests.delete(request);
-    if (this.isEmpty) for (const resolve of this.waiters.splice(0)) resolve();
+    if (wasDeferred) for (const waiter of this.waiters.splice(0)) waiter.reject(error);
     return wasDeferred;
   }
 
   takeRequests(): Request[] {
-    return [...this.requests].filter((request) => this.removeRequest(request));
+    const requests = [...this.requests];
+    this.requests.clear();
+    for (const waiter of this.waiters.splice(0)) waiter.resolve();
+    return requests;
   }
 
   waitUntilEmpty(): Promise<void> {
-    return this.isEmpty ? Promise.resolve() : new Promise((resolve) => this.waiters.push(resolve));
+    if (this.isEmpty) return Promise.resolve();
+    return new Promise((resolve, reject) => this.waiters.push({ resolve, reject }));
   }
 }

@@ -97,6 +97,8 @@ export function captureMutation({ frameId, timeoutMs, body }: Request): SavedMut
 export interface MutationStorage {
   saveMutation(request: Request): void;
   getLowestSavedId(session: string): number | undefined;
+  /** Returns whether `request` may be another user's saved mutation, whose timeout then starts again. */
+  mayBelongToOtherUser(request: Request): boolean;
 }
 
 /** What a frame takes from the connection and the session at the moment of its send. */
@@ -280,6 +282,8 @@ export class Requests {
     const creditedMs = this.transferMs;
     request.deadlineTimer.start(delayMs, () => {
       if (this.transferMs > creditedMs) return this.startDeadlineTimer(request, this.transferMs - creditedMs);
+      if (this.storage?.mayBelongToOtherUser(request))
+        return this.startDeadlineTimer(request, request.timeoutMs);
       const message = `no node answered within timeoutMs (${request.timeoutMs})`;
       this.abandonRequest(request, request.lastError ?? createSystemError("unavailable", message));
       this.onReady();

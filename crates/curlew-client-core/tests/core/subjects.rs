@@ -73,11 +73,18 @@ fn a_log_of_0_4_0_belongs_to_the_subject_of_its_welcome() {
 /// Starts a client with a fixed token of `issuer`, on the store of `staff:ann`, and submits a mutation.
 fn start_with_other_issuer(state: &mut SavedState, issuer: &str) -> Harness {
     run_client(state, "ann", "staff", Some("staff:ann"));
+    let mut harness = restore_client(state, issuer);
+    harness.start_mutation();
+    harness
+}
+
+/// Starts a client with a fixed token of `issuer`'s user `ann` on `state`.
+fn restore_client(state: &SavedState, issuer: &str) -> Harness {
     let claims = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"iss": "{issuer}", "sub": "ann"}}"#));
     let token = Some(format!("header.{claims}.signature"));
-    let mut harness = Harness::new(ClientCore::new(CoreConfig::default(), ENDPOINT_COUNT, token, 1));
+    let config = CoreConfig { saves_outcomes: true, ..CoreConfig::default() };
+    let mut harness = Harness::new(ClientCore::new(config, ENDPOINT_COUNT, token, 1));
     harness.core.restore_state(harness.now, state.clone()).unwrap();
-    harness.start_mutation();
     harness
 }
 
@@ -111,4 +118,34 @@ fn a_new_issuers_mutation_is_saved_after_the_welcome() {
     harness.reconnect(welcome);
     assert_eq!(count_saved_mutations(&mut harness, &mut state), 2);
     assert!(!harness.core.has_deferred_mutations());
+}
+
+#[test]
+fn a_saved_mutation_times_out_only_after_a_new_issuers_welcome() {
+    let mut state = SavedState::default();
+    let mut harness = start_with_other_issuer(&mut state, "renamed");
+    harness.advance_time(70_000);
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+    assert_eq!(harness.take_log(), ["2: unavailable NotExecuted"]);
+    let mut welcome = create_welcome(EPOCH, None);
+    if let ServerFrame::Welcome { subject, .. } = &mut welcome {
+        *subject = Some("staff:ann".into());
+    }
+    harness.reconnect(welcome);
+    harness.advance_time(70_000);
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: another service's user gets a saved outcome")]
+fn another_services_user_gets_no_saved_outcome() {
+    let mut state = SavedState::default();
+    run_client(&mut state, "ann", "staff", Some("staff:ann"));
+    let mut harness = restore_client(&state, "staff");
+    harness.advance_time(70_000);
+    count_saved_mutations(&mut harness, &mut state);
+    assert_eq!(state.outcomes.len(), 1);
+    let log = restore_client(&state, "drivers").take_log();
+    assert!(log.is_empty() || log == ["1: outcome_unknown Unknown"], "{log:?}");
+    assert!(log.is_empty(), "known issue: another service's user gets a saved outcome");
 }

@@ -466,6 +466,7 @@ test.for([
 
 test("clearing localStorage while no page has the key open removes the state", async () => {
   const values = await signOutInOtherPage("unwatched", "localStorage.clear()");
+  expect([[1], [0, 1]]).toContainEqual(values);
   expectKnownIssue(() => expect(values).toEqual([1]));
 });
 

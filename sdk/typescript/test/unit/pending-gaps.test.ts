@@ -42,3 +42,20 @@ test.for([
   const gap = { rooms: ["feed"], reason: "history_expired", seq: 7 };
   expect(onGap.mock.calls.flat()).toEqual(Array(expectedCount).fill(gap));
 });
+
+test("a gap notice stays saved while each client's synchronous listener closes it", async () => {
+  const storage = new TestStorage();
+  for (const isFirstRun of [true, false]) {
+    const closeClient = vi.fn((): void => harness.client.close());
+    const harness = await startAnn(storage, { subscriptions: [{ rooms: "feed", onGap: closeClient }] });
+    const socket = await connectAnn(harness);
+    for (const { id } of socket.takeFrames(isFirstRun ? "join" : "resume"))
+      socket.deliverFrame({ joined: { id, ...createPosition(1) } });
+    if (isFirstRun) socket.deliverFrame({ gap: { rooms: ["feed"], reason: "history_expired", seq: 5 } });
+    await vi.advanceTimersByTimeAsync(100);
+    expect(closeClient).toHaveBeenCalledOnce();
+  }
+  const onGap = vi.fn();
+  await resumeCopy(storage, onGap);
+  expect(onGap.mock.calls).toMatchObject([[{ reason: "history_expired" }]]);
+});

@@ -331,6 +331,11 @@ test("a mutation keeps its time of first send if the storage returns to an older
   const timeMs = CLUSTER_TIME_MS + 3 * 3_600_000;
   const socket = await (await startAnn(olderStorage)).acceptConnection({ subject: "ann", timeMs });
   frames.push(...(await commitMutations(socket)));
+  // Each time is that of a `welcome`, plus the few milliseconds until the send.
+  const hours = frames.map(({ firstSentMs }) =>
+    Math.round((Number(firstSentMs) - CLUSTER_TIME_MS) / 3_600_000),
+  );
+  expect([[0], [0, 0], [0, 3]]).toContainEqual(hours);
   expectKnownIssue(() => expect(new Set(frames.map(({ firstSentMs }) => firstSentMs)).size).toBe(1));
 });
 

@@ -60,14 +60,15 @@ test("another service's user saves none while offline", async () => {
   await saveMutation(storage, true);
   const { harness, outcome } = await startMutation(storage, "drivers", "offline");
   const onSaved = vi.fn();
-  harness.client.saveState().then(onSaved);
+  const saveError = harness.client.saveState().then(onSaved, (error) => error);
   await vi.advanceTimersByTimeAsync(100);
   expect(onSaved).not.toHaveBeenCalled();
   expect(storage.text).not.toContain("offline");
   harness.client.close();
   await vi.advanceTimersByTimeAsync(100);
   expect(await outcome).toMatchObject({ outcome: "not_executed" });
-  expect(onSaved).toHaveBeenCalled();
+  expect(await saveError).toBe(await outcome);
+  await harness.client.saveState();
   expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
 });
 
@@ -80,3 +81,38 @@ test("a new issuer's mutation is saved after the welcome, although it cannot be 
   await vi.advanceTimersByTimeAsync(100);
   expect(await savedText).toContain("deferred");
 });
+
+test("saveState rejects if one of two deferred mutations times out", async () => {
+  const storage = new TestStorage();
+  await saveMutation(storage, true);
+  const { harness } = await startMutation(storage, "renamed", "deferred");
+  settleCall(harness.client.mutate("expired", {}, { timeoutMs: 50 }));
+  const saveError = harness.client.saveState().catch((error) => error);
+  await vi.advanceTimersByTimeAsync(100);
+  await harness.acceptConnection({ subject: "staff:ann" });
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await saveError).toMatchObject({ outcome: "not_executed" });
+});
+
+test.for(["fixed", "provided"])(
+  "no saved mutation times out in an offline client of another service (%s token)",
+  async (kind) => {
+    const storage = new TestStorage();
+    await saveMutation(storage, true);
+    const [token, onRestoredMutation] = [createToken("ann", "drivers"), vi.fn()];
+    const provideToken = () => new Promise<string>((resolve) => setTimeout(resolve, 500, token));
+    const { client } = await startClient(
+      storage,
+      { onRestoredMutation },
+      kind === "fixed" ? token : provideToken,
+    );
+    await vi.advanceTimersByTimeAsync(1_000);
+    const outcome = settleCall(client.mutate("offline"));
+    await vi.advanceTimersByTimeAsync(70_000);
+    expect(await outcome).toMatchObject({ outcome: "not_executed" });
+    client.close();
+    await vi.advanceTimersByTimeAsync(100);
+    expect(onRestoredMutation).not.toHaveBeenCalled();
+    expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
+  },
+);
