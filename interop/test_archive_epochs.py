@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -77,6 +78,28 @@ def test_the_backup_leaves_lost_members_that_still_run_and_never_returns(tmp_pat
         cluster.stop_node(0, signal.SIGKILL)
         assert run_offline(*arguments, "--timeout=4s").returncode == 1
     assert len(list_timelines(target)) == 2
+
+
+def test_the_backup_waits_for_a_stopped_node_that_the_lost_members_have_removed(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 3) as ledger:
+        cluster, secret_flag = ledger.cluster, f"--secret-file={ledger.cluster.secret_file}"
+        isolate_first_node(cluster)
+        all_urls, lost_urls, cluster.urls = ",".join(cluster.urls), ",".join(cluster.urls[1:]), cluster.urls[:1]
+        removal = ("member", "remove", "n0", f"--url={lost_urls}", secret_flag)
+        wait_until(lambda: run_offline(*removal).returncode == 0, "the lost members have removed n0")
+        recover_first_node(cluster)
+        ledger.put_item()
+        expected_items = export_live_items(cluster)
+        cluster.run_command("backup", target, "--retain=1d")
+
+        cluster.stop_node(0, signal.SIGKILL)
+        with run_follower(cluster, tmp_path / "archive", all_urls) as follower:
+            follower.wait_for_text("unknown_epoch")
+            # The backup checks the epoch once a second, and prints nothing if it stays.
+            time.sleep(4)
+    assert len(list_timelines(target)) == 1
+    assert export_items(target) == expected_items != {}
 
 
 class KnownIssueError(Exception):

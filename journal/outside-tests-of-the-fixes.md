@@ -28,6 +28,15 @@ Nearly every new limit refused something that had worked, so a fix that adds a b
 These testers repaired most of their finds themselves. They also read the existing tests that the fixes had changed. The simulator's check of seals was judged
 looser than the product's rule, and two checks of the audit had been weakened and were restored.
 
+## Two testers of those repairs
+
+| Repairs | Finds | Regressions among them |
+|---|---|---|
+| The servers' | 2 | The archive took a silent node for an abandoned epoch, and `--retain` then deleted the real timeline. Prompt TLS clients were evicted. |
+| The clients' and the import's | 5 | Three were in the new handling of another issuer's store, and of the saved gap notice. |
+
+All seven were fixed, the evictions only in part. Those last fixes have had no tester.
+
 ## Leads that nobody has reproduced or refuted
 
 - One node's fast clock may expire its retained log early.
@@ -39,3 +48,9 @@ looser than the product's rule, and two checks of the audit had been weakened an
 - A live query that fails with `overloaded` dropped its optimistic updates.
 - A browser's resend that the leader refuses, while the first copy is still delayed, can get `not_executed`.
 - At a small, full size limit, four or more busy actions may starve the last one.
+- A gateway that restarts with another `--listen` forgets its stored epoch, and a node's gateway with a damaged epoch file stores none.
+- A `--from` that is given for diverged epochs also overrides the refusal for a damaged log. `recover` may wrongly refuse if a damaged log ends with an
+  older empty entry.
+- `log --data-dir` may print replaced entries before a gap, and then skip real ones.
+- An interrupted restore writes no `cluster-ID.time`, so that copy may take over the archive.
+- The audit never sends `Curlew-Only-Attempt`, so it no longer checks `not_executed` for keyed HTTP calls.

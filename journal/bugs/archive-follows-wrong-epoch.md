@@ -17,10 +17,14 @@ abandoned epoch.
 
 `backup/epoch_check.rs` reads every URL's status each second, and a single backup does so before it ends. A ready endpoint of the same cluster
 in another epoch ends the timeline if it has retired the timeline's epoch, which `getHead` now reports. If it does not know that epoch, it ends
-the timeline only if no URL is in that epoch, and each of its members is ready or lost.
+the timeline only if every URL is ready in another epoch, and each of its members is ready or lost.
 
 Ending the timeline whenever all answering URLs say `unknown_epoch` was rejected. A restart of the recovered node would then move the archive to
 the lost members. They list that node as a member that is not ready, so the rule above waits.
+
+The first version of the fix asked only that no answering URL be in the timeline's epoch, and so took silence for absence. A second independent
+model tester had the lost members remove the recovered node, or recover without it, and then stopped that node for 15 s. The archive moved to the
+lost side, and `--retain` deleted the real timeline. A silent URL now prevents the move.
 
 ## Cost
 
@@ -30,4 +34,4 @@ Nodes of 0.4.0 do not report their retired epochs, so the check needs an upgrade
 ## Tests
 
 `test_the_next_timeline_follows_an_abandoned_recovery` and `test_the_backup_leaves_lost_members_that_still_run_and_never_returns` in
-`interop/test_archive_epochs.py`.
+`interop/test_archive_epochs.py`, and `test_the_backup_waits_for_a_stopped_node_that_the_lost_members_have_removed` for the second tester's case.

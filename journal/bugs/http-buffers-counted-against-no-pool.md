@@ -23,3 +23,10 @@ quarters of a burst of TLS handshakes are never evicted. A full listen queue sti
 
 **Tests.** `limits::large_heads_count_against_the_input_pool_while_their_connections_last` and
 `limits::idle_http_connections_are_limited_and_leave_room_for_requests_and_websockets`.
+
+## Prompt TLS clients were evicted
+
+A second independent model tester connected 6,000 clients at once to a node with one core and an RSA-4096 certificate. Over 1,000 were closed, because
+a whole handshake counted as waiting for the client. It now counts only until the task is woken (`track_handshake`), which
+`a_handshake_is_blocked_only_while_it_waits_for_its_client` tests. In one run afterwards no handshake was closed, but 32 connections were, just as they sent
+their request. 0.4.0 answered all of them. A connection's age counts from its accept, because a client that sends single bytes would otherwise never be evicted.

@@ -5,9 +5,12 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
@@ -24,13 +27,38 @@ pub(super) struct BlockedState {
 }
 
 impl BlockedState {
-    /// Returns the state of a connection that awaits its TLS handshake or its first bytes.
+    /// Returns the state of a connection whose task has not run yet.
     pub fn new() -> Self {
-        Self { is_read_blocked: AtomicBool::new(true), is_write_blocked: AtomicBool::new(false) }
+        Self { is_read_blocked: AtomicBool::new(false), is_write_blocked: AtomicBool::new(false) }
+    }
+
+    /// Runs a TLS `handshake`. It counts as blocked while it is pending, but not once it only waits for a thread.
+    pub async fn track_handshake<T>(self: &Arc<Self>, handshake: impl Future<Output = T>) -> T {
+        let mut handshake = pin!(handshake);
+        let output = poll_fn(|context| {
+            self.is_read_blocked.store(true, Ordering::Relaxed);
+            let waker = HandshakeWaker { state: Arc::clone(self), task: context.waker().clone() };
+            handshake.as_mut().poll(&mut Context::from_waker(&Arc::new(waker).into()))
+        });
+        let output = output.await;
+        self.is_read_blocked.store(false, Ordering::Relaxed);
+        output
     }
 
     fn is_blocked(&self) -> bool {
         self.is_read_blocked.load(Ordering::Relaxed) || self.is_write_blocked.load(Ordering::Relaxed)
+    }
+}
+
+struct HandshakeWaker {
+    state: Arc<BlockedState>,
+    task: Waker,
+}
+
+impl Wake for HandshakeWaker {
+    fn wake(self: Arc<Self>) {
+        self.state.is_read_blocked.store(false, Ordering::Relaxed);
+        self.task.wake_by_ref();
     }
 }
 
@@ -109,5 +137,22 @@ impl HttpConnections {
         candidates
             .sort_by_cached_key(|connection| (Reverse(counts[&connection.network]), connection.accepted_at));
         candidates.iter().take(self.max_count.div_ceil(8)).for_each(|connection| connection.task.abort());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handshake_is_blocked_only_while_it_waits_for_its_client() {
+        let (state, (sender, receiver)) = (Arc::new(BlockedState::new()), tokio::sync::oneshot::channel());
+        let mut handshake = pin!(state.track_handshake(receiver));
+        let mut poll_handshake = || handshake.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        assert!(!state.is_blocked());
+        assert!(poll_handshake().is_pending() && state.is_blocked());
+        sender.send(()).unwrap();
+        assert!(!state.is_blocked());
+        assert!(poll_handshake().is_ready() && !state.is_blocked());
     }
 }

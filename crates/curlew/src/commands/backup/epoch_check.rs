@@ -18,7 +18,9 @@ pub async fn detect_epoch_end(session: &AdminSession, timeline: TimelineName) ->
     let indexes = 0..session.connection.endpoints.urls().len();
     let requests = indexes.map(async |index| Some((index, session.get_endpoint_status(index).await.ok()?)));
     let statuses = Vec::from_iter(join_all(requests).await.into_iter().flatten());
-    let is_epoch_held = statuses.iter().any(|(_, status)| status.epoch == timeline.epoch);
+    // An endpoint that is silent or not ready may be a restarting node of the timeline's epoch, or its gateway.
+    let is_epoch_absent = statuses.len() == session.connection.endpoints.urls().len()
+        && statuses.iter().all(|(_, status)| status.ready && status.epoch != timeline.epoch);
     for (index, status) in
         statuses.iter().filter(|(_, status)| status.ready && status.epoch != timeline.epoch)
     {
@@ -29,7 +31,7 @@ pub async fn detect_epoch_end(session: &AdminSession, timeline: TimelineName) ->
         let is_complete = status.members.iter().all(|member| member.ready || member.lost);
         let reason = if retired_epochs.contains(&timeline.epoch) {
             "the cluster was recovered".into()
-        } else if is_complete && !is_epoch_held {
+        } else if is_complete && is_epoch_absent {
             format!(
                 "its epoch {} was abandoned, and the members serve epoch {}",
                 timeline.epoch, status.epoch
