@@ -95,7 +95,7 @@ def test_the_backup_waits_for_a_stopped_node_that_the_lost_members_have_removed(
 
         cluster.stop_node(0, signal.SIGKILL)
         with run_follower(cluster, tmp_path / "archive", all_urls) as follower:
-            follower.wait_for_text("unknown_epoch")
+            follower.wait_for_text("archiving to timeline 1")
             # The backup checks the epoch once a second, and prints nothing if it stays.
             time.sleep(4)
     assert len(list_timelines(target)) == 1

@@ -35,7 +35,12 @@ looser than the product's rule, and two checks of the audit had been weakened an
 | The servers' | 2 | The archive took a silent node for an abandoned epoch, and `--retain` then deleted the real timeline. Prompt TLS clients were evicted. |
 | The clients' and the import's | 5 | Three were in the new handling of another issuer's store, and of the saved gap notice. |
 
-All seven were fixed, the evictions only in part. Those last fixes have had no tester.
+All seven were fixed, the evictions only in part. Those last fixes have had no tester, and neither has one assertion that they changed, in
+`saved-subject.test.ts`.
+
+## The simulator
+
+Seeds 0 to 11,999 passed on 9cfdea8b. The planted bugs were checked only for still matching the source.
 
 ## Leads that nobody has reproduced or refuted
 
