@@ -4,9 +4,12 @@
 mod known_issues;
 
 use std::error::Error;
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,10 +24,12 @@ use hyper_util::client::legacy::connect::capture_connection;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
 use url::{Host, Position, Url};
 
 use crate::AddressGuard;
 use crate::connector::TcpConnector;
+use crate::deadline::SendDeadline;
 use crate::permits::{Permit, PermitPool};
 use crate::resolver::{GuardedResolver, ResolveError};
 
@@ -62,11 +67,14 @@ pub struct EgressConfig {
 pub struct EgressClient {
     runtime: Runtime,
     sender: Arc<Sender>,
+    /// Each attempt has a receiver until it has ended.
+    cancellation: watch::Sender<()>,
 }
 
 struct Sender {
     client: Client<HttpsConnector<TcpConnector>, Full<Bytes>>,
     guard: Arc<AddressGuard>,
+    deadline: SendDeadline,
     sockets: PermitPool,
     large_bodies: PermitPool,
 }
@@ -85,8 +93,14 @@ impl AsRef<[u8]> for ResponseBody {
 
 impl EgressClient {
     /// Starts the threads, and loads the system's root certificates, or those of `SSL_CERT_FILE`.
-    pub fn start(
+    pub fn start(config: EgressConfig) -> io::Result<Self> {
+        Self::start_with_deadline(config, SendDeadline::default())
+    }
+
+    /// Like [`Self::start`]. An attempt that has no connection at `deadline` is abandoned.
+    pub fn start_with_deadline(
         EgressConfig { guard, thread_count, max_socket_count, descriptor_limit }: EgressConfig,
+        deadline: SendDeadline,
     ) -> io::Result<Self> {
         let runtime = (tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count))
             .thread_name("egress")
@@ -117,7 +131,15 @@ impl EgressClient {
             .build(builder.wrap_connector(connector));
         let sockets = PermitPool::new(max_socket_count, max_socket_count.div_ceil(4));
         let large_bodies = PermitPool::new(MAX_LARGE_BODIES, MAX_LARGE_BODIES_PER_ORIGIN);
-        Ok(Self { runtime, sender: Arc::new(Sender { client, guard, sockets, large_bodies }) })
+        let sender = Arc::new(Sender { client, guard, deadline, sockets, large_bodies });
+        Ok(Self { runtime, sender, cancellation: watch::Sender::new(()) })
+    }
+
+    /// Ends every attempt with its outcome, and resets every connection.
+    pub fn cancel_attempts(self) {
+        self.cancellation.send_replace(());
+        self.runtime.block_on(self.cancellation.closed());
+        self.runtime.shutdown_background();
     }
 
     /// Sends `request` once, and calls `handle_outcome` on one of the client's threads within `timeout`.
@@ -127,11 +149,11 @@ impl EgressClient {
         timeout: Duration,
         handle_outcome: impl FnOnce(AttemptOutcome) + Send + 'static,
     ) {
-        let sender = Arc::clone(&self.sender);
+        let (sender, mut cancellation) = (Arc::clone(&self.sender), self.cancellation.subscribe());
         self.runtime.spawn(async move {
             handle_outcome(
                 sender
-                    .run_attempt(request, timeout)
+                    .run_attempt(request, timeout, &mut cancellation)
                     .await
                     .map_or_else(|outcome| outcome, AttemptOutcome::Answered),
             );
@@ -144,6 +166,7 @@ impl Sender {
         &self,
         request: OutboundRequest,
         timeout: Duration,
+        cancellation: &mut watch::Receiver<()>,
     ) -> Result<HttpResponse, AttemptOutcome> {
         let (mut request, origin) = self.convert_request(request).map_err(AttemptOutcome::Forbidden)?;
         let connection = capture_connection(&mut request);
@@ -167,6 +190,18 @@ impl Sender {
             })?;
             self.read_response(response, &origin).await
         };
+        let (mut exchange, mut cancelled) = (pin!(exchange), pin!(cancellation.changed()));
+        // The check precedes each step, because the process may have been paused since the previous one.
+        let exchange = poll_fn(|context| {
+            let is_cancelled = cancelled.as_mut().poll(context).is_ready();
+            if connection.connection_metadata().is_none() && (is_cancelled || self.deadline.is_overdue()) {
+                Poll::Ready(Err(AttemptOutcome::Abandoned))
+            } else if is_cancelled {
+                Poll::Ready(Err(AttemptOutcome::Unanswered("the leader changed during the attempt".into())))
+            } else {
+                exchange.as_mut().poll(context)
+            }
+        });
         let create_timeout_outcome =
             |_| classify_failure(format!("the attempt timed out after {} ms", timeout.as_millis()));
         tokio::time::timeout(timeout, exchange).await.map_err(create_timeout_outcome)?

@@ -46,6 +46,8 @@ impl Service<Uri> for TcpConnector {
         let (connecting, descriptor_limit) = (self.connector.call(uri), self.descriptor_limit);
         Box::pin(async move {
             let stream = connecting.await?;
+            // Otherwise the kernel would still deliver a request after its attempt has ended and closed the socket.
+            stream.inner().set_zero_linger()?;
             let is_in_range = (stream.inner().as_raw_fd() as usize) < descriptor_limit;
             if is_in_range { Ok(stream) } else { Err("the node is at its limit of open files".into()) }
         })

@@ -6,9 +6,11 @@
 mod address_guard;
 mod client;
 mod connector;
+mod deadline;
 mod permits;
 mod resolver;
 
 pub use address_guard::{AddressGuard, parse_network};
 pub use client::{EgressClient, EgressConfig};
+pub use deadline::SendDeadline;
 pub use ipnet::IpNet;

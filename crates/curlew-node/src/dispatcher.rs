@@ -14,7 +14,7 @@ use curlew_gateway::Metrics;
 use curlew_replica::{
     Applier, CheckpointerInput, CommittedLogInput, Delivery, Driver, ExecutorInput, InspectorInput,
     IntegrationsInput, LinkId, LinkReceiver, LogMaintainerInput, LogWriter, Now, Outbox, Output, Router,
-    SpeculationJob, SubscriptionsInput, dispatch_outputs,
+    ShutdownStep, SpeculationJob, SubscriptionsInput, dispatch_outputs,
 };
 use curlew_script::Compiler;
 use curlew_types::NodeName;
@@ -32,11 +32,14 @@ use crate::top_level_budgets::TopLevelBudgets;
 use crate::transport::{Lane, OutgoingMessage, PeerTransport};
 
 /// What the main thread waits for.
+#[derive(PartialEq)]
 pub(crate) enum ProcessEvent {
     /// SIGTERM or SIGINT.
     Terminate,
     /// Another node has taken over from this one.
     ReadyToExit,
+    /// The attempts of actions allow this step.
+    StepAllowed(ShutdownStep),
     /// The node cannot go on.
     Fatal(String),
 }
@@ -289,7 +292,7 @@ impl Dispatcher {
             }
             Output::Checkpointer(input) => mailboxes.checkpointer.send(input),
             Output::Integrations(input) => mailboxes.integrations.send(input),
-            Output::Egress(attempt) => self.egress.get()?.send_attempt(*attempt),
+            Output::Egress(command) => self.egress.get()?.run_command(command, self.started_at),
             Output::Inspector(input) => mailboxes.inspector.send(input),
             Output::Peer(peer, message) => {
                 let lane = match &message {
@@ -309,6 +312,7 @@ impl Dispatcher {
                 }
             }
             Output::ReadyToExit => mailboxes.process.send(ProcessEvent::ReadyToExit),
+            Output::ShutdownStepAllowed(step) => mailboxes.process.send(ProcessEvent::StepAllowed(step)),
             Output::Fatal(reason) => {
                 mailboxes.process.send(ProcessEvent::Fatal(reason));
                 // The machine must take no further step, such as a second sync after a failed one.

@@ -1,12 +1,13 @@
 //! Passes the attempts of actions to the HTTP client, which starts with the first of them, and counts their outcomes.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Instant;
 
-use curlew_egress::{AddressGuard, EgressClient, EgressConfig, IpNet};
+use curlew_egress::{AddressGuard, EgressClient, EgressConfig, IpNet, SendDeadline};
 use curlew_gateway::{DescriptorRange, Metrics};
-use curlew_replica::{IntegrationsInput, OutboundAttempt};
+use curlew_replica::{EgressCommand, IntegrationsInput, OutboundAttempt};
 use curlew_types::http::AttemptOutcome;
+use parking_lot::Mutex;
 use prometheus::{HistogramVec, IntCounterVec};
 use rustix::process::{Resource, getrlimit};
 
@@ -20,7 +21,8 @@ const MAX_SOCKET_COUNT: u64 = 1 << 17;
 
 pub(crate) struct Egress {
     config: EgressConfig,
-    client: OnceLock<EgressClient>,
+    client: Mutex<Option<EgressClient>>,
+    deadline: SendDeadline,
     outcomes: Arc<Mailbox<IntegrationsInput>>,
     attempts: IntCounterVec,
     durations: HistogramVec,
@@ -49,11 +51,28 @@ impl Egress {
             "action",
             "The time of each of those requests.",
         );
-        Self { config, client: OnceLock::new(), outcomes, attempts, durations }
+        Self {
+            config,
+            client: Mutex::default(),
+            deadline: SendDeadline::default(),
+            outcomes,
+            attempts,
+            durations,
+        }
     }
 
-    /// Only the thread of the integrations machine calls it.
-    pub fn send_attempt(&self, OutboundAttempt { claim, action, request, timeout }: OutboundAttempt) {
+    /// Only the thread of the integrations machine calls it. Monotonic times count from `clock_start`.
+    pub fn run_command(&self, command: EgressCommand, clock_start: Instant) {
+        match command {
+            EgressCommand::Send(attempt) => self.send_attempt(*attempt),
+            EgressCommand::SetDeadline(deadline) => self.deadline.set_time(clock_start + deadline),
+            EgressCommand::CancelAttempts => {
+                self.client.lock().take().into_iter().for_each(EgressClient::cancel_attempts)
+            }
+        }
+    }
+
+    fn send_attempt(&self, OutboundAttempt { claim, action, request, timeout }: OutboundAttempt) {
         let (outcomes, attempts) = (Arc::clone(&self.outcomes), self.attempts.clone());
         let (duration, started_at) = (self.durations.with_label_values(&[&*action]), Instant::now());
         let handle_outcome = move |outcome| {
@@ -61,10 +80,10 @@ impl Egress {
             duration.observe(started_at.elapsed().as_secs_f64());
             outcomes.send(IntegrationsInput::AttemptEnded(claim, outcome));
         };
-        let start_client =
-            || EgressClient::start(self.config.clone()).map(|client| self.client.get_or_init(|| client));
-        match self.client.get().map_or_else(start_client, Ok) {
-            Ok(client) => client.send_request(request, timeout, handle_outcome),
+        let mut running = self.client.lock();
+        let start_client = || EgressClient::start_with_deadline(self.config.clone(), self.deadline.clone());
+        match running.take().map_or_else(start_client, Ok) {
+            Ok(client) => running.insert(client).send_request(request, timeout, handle_outcome),
             Err(error) => {
                 handle_outcome(AttemptOutcome::NotSent(format!("cannot start the HTTP client: {error}")))
             }
@@ -80,7 +99,7 @@ fn classify_outcome(outcome: &AttemptOutcome) -> &'static str {
             400..500 => "4xx",
             500.. => "5xx",
         },
-        AttemptOutcome::NotSent(_) => "not_sent",
+        AttemptOutcome::NotSent(_) | AttemptOutcome::Abandoned => "not_sent",
         AttemptOutcome::Unanswered(_) => "unanswered",
         AttemptOutcome::Forbidden(_) => "forbidden",
         AttemptOutcome::Oversized(_) => "oversized",

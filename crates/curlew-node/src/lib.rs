@@ -33,6 +33,7 @@ mod rechecker;
 mod remote_sink;
 mod secret_file;
 mod shared_machine;
+mod shutdown;
 mod spawn;
 mod tls;
 mod token_checks;

@@ -4,15 +4,14 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use curlew_gateway::core::SharedEpoch;
 use curlew_gateway::{
     CrashGuard, Gateway, GatewayConfig, GatewayHandle, Metrics, RateLimits, TokenVerifier, Topology,
 };
 use curlew_replica::{
-    CommittedLog, Integrations, LogMaintainer, Output, ReplicaConfig, Router, RouterInput, WorkId,
-    boot_from_disk,
+    CommittedLog, Integrations, LogMaintainer, ReplicaConfig, Router, WorkId, boot_from_disk,
 };
 use curlew_types::ClusterSecret;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -38,6 +37,7 @@ use crate::peer_loop::PeerLoop;
 use crate::rechecker::spawn_rechecker;
 use crate::secret_file::{read_secret, watch_secret};
 use crate::shared_machine::spawn_shared_machine;
+use crate::shutdown::stop_node;
 use crate::spawn::spawn_thread;
 use crate::tls::prepare_tls;
 use crate::token_checks::NodeAuthority;
@@ -55,8 +55,6 @@ const MIN_HUGE_PAGE_MEMORY_BYTES: u64 = 2 << 30;
 
 /// How long a killed predecessor may take to release the data directory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a stopping leader waits for a successor.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The trees return at most 40 MiB a second to the kernel. A virtual machine that reports free pages to its host
 /// loses its network while it does so, for as long as an election timeout after a large release. See journal/fleet.md.
 const UNMAP_INTERVAL: Duration = Duration::from_millis(50);
@@ -146,15 +144,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     if let Some(ProcessEvent::Fatal(reason)) = events.receive(None) {
         return Err(NodeError::Fatal(reason));
     }
-    tracing::info!("stopping: handing over and draining clients");
-    dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::BeginShutdown)));
-    match events.receive(Some(Instant::now() + HANDOVER_TIMEOUT)) {
-        Some(ProcessEvent::Fatal(reason)) => return Err(NodeError::Fatal(reason)),
-        // A second signal stops the node at once, which is as safe as a crash.
-        Some(ProcessEvent::Terminate) => {}
-        Some(ProcessEvent::ReadyToExit) | None => gateway.drain(),
-    }
-    Ok(())
+    stop_node(&dispatcher, gateway)
 }
 
 /// Runs a standalone gateway until SIGTERM or SIGINT, then drains it.

@@ -64,7 +64,10 @@ pub use executor::{
 };
 pub use export::{read_row_page, summarize_tables};
 pub use inspector::{Inspector, InspectorInput};
-pub use integrations::{Integrations, IntegrationsInput, OutboundAttempt, is_presence_retried};
+pub use integrations::{
+    EgressCommand, HandoverMessage, Integrations, IntegrationsInput, OutboundAttempt, ShutdownStep,
+    is_presence_retried,
+};
 pub use link_receiver::LinkReceiver;
 pub use log_page::LogQuery;
 pub use log_writer::{LogMaintainer, LogMaintainerInput, LogWriter, LogWriterInput};

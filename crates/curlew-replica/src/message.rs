@@ -9,7 +9,7 @@ use curlew_types::limits::MIN_OVERLOAD_BACKLOG;
 use curlew_types::{CallError, CallResult, Catalog, Cursor, NodeName};
 use serde::Serialize;
 
-use crate::integrations::{INTEGRATIONS_LINK, IntegrationsInput, OutboundAttempt};
+use crate::integrations::{EgressCommand, INTEGRATIONS_LINK, IntegrationsInput, ShutdownStep};
 use crate::{
     ApplierInput, CallStart, CheckpointerInput, CommittedLogInput, DriverInput, ExecutorInput,
     InspectorInput, LogMaintainerInput, LogWriterInput, Measurement, Observer, PeerMessage, RouterInput,
@@ -133,8 +133,8 @@ pub enum Output {
     Inspector(InspectorInput),
     /// An input for the integrations machine.
     Integrations(IntegrationsInput),
-    /// An HTTP request for the host to send.
-    Egress(Box<OutboundAttempt>),
+    /// A command for the host's HTTP client.
+    Egress(EgressCommand),
     /// A message for another node. It may be lost.
     Peer(NodeName, PeerMessage),
     /// A response for a link, unless that has closed.
@@ -147,6 +147,8 @@ pub enum Output {
     SetPeers(BTreeMap<NodeName, String>),
     /// After [`DriverInput::BeginShutdown`]: the node no longer leads, so it can exit without a stall.
     ReadyToExit,
+    /// After [`IntegrationsInput::BeginShutdown`]: the attempts of actions allow this step.
+    ShutdownStepAllowed(ShutdownStep),
     /// The node must stop at once, for this reason.
     Fatal(String),
 }

@@ -9,7 +9,10 @@ use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{ClusterVersion, Cursor, LogIndex, NodeName, Release, Seq};
 use serde::{Deserialize, Serialize};
 
-use crate::{CheckpointerInput, CommittedLogInput, DriverInput, ExecutorInput, Output, RouterInput, WorkId};
+use crate::{
+    CheckpointerInput, CommittedLogInput, DriverInput, ExecutorInput, HandoverMessage, IntegrationsInput,
+    Output, RouterInput, WorkId,
+};
 
 /// A message between nodes. Any of them may be lost, delayed or repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +76,8 @@ pub enum PeerMessage {
         /// The batches from that record on, which need not be committed. There are none if the log lacks it.
         batches: Vec<Bytes>,
     },
+    /// Concerns the attempts of actions that outlast a leadership. It needs [`ClusterVersion::SECOND`].
+    Handover(HandoverMessage),
     /// Replaces `Releases` in the test version.
     #[cfg(feature = "test-next-version")]
     NextReleases(ReleaseReport),
@@ -181,6 +186,7 @@ impl PeerMessage {
     /// Returns whether the message belongs on a connection of its own, where it cannot delay Raft.
     pub fn is_bulk(&self) -> bool {
         matches!(self, Self::TransferRequest(_) | Self::TransferResponse(_) | Self::Batches { .. })
+            || matches!(self, Self::Handover(HandoverMessage::Finish(_)))
     }
 
     /// Turns a message that the member `from` sent into the input of the machine that handles it.
@@ -206,6 +212,7 @@ impl PeerMessage {
             Self::Batches { from: seq, batches } => {
                 Output::CommittedLog(CommittedLogInput::BatchesReceived(from, seq, batches))
             }
+            Self::Handover(message) => Output::Integrations(IntegrationsInput::Handover(from, message)),
             Self::WritingCheckpoint => Output::Driver(DriverInput::PeerWritingCheckpoint(from)),
             Self::TransferRequest(request) => Output::Checkpointer(CheckpointerInput::Request(from, request)),
             Self::TransferResponse(response) => {

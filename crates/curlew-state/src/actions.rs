@@ -50,6 +50,8 @@ pub struct ClaimedAction {
 pub(crate) enum Verdict {
     /// Another attempt, after at least the delay in milliseconds. The text says why.
     Retry(String, u64),
+    /// The same attempt again.
+    Repeat,
     /// The handler.
     Final(ActionResponse),
 }
@@ -91,6 +93,7 @@ impl ClaimedAction {
                 return Verdict::Retry(reason, delay_ms.unwrap_or(0).min(MAX_ACTION_RETRY_AFTER_MS));
             }
             AttemptOutcome::Answered(response) => (response, None),
+            AttemptOutcome::Abandoned => return Verdict::Repeat,
             AttemptOutcome::NotSent(reason) | AttemptOutcome::Unanswered(reason) if !is_last => {
                 return Verdict::Retry(reason, 0);
             }
@@ -160,6 +163,11 @@ impl Version {
     /// Returns whether the queue still has the entry `key`.
     pub fn is_occurrence_queued(&self, key: &QueueKey) -> bool {
         ReadStore::get(self.store(), BuiltinTable::ActionQueue.get_tree(), &key.0).is_some()
+    }
+
+    /// Returns whether the attempt `claim` is claimed, and has not ended.
+    pub fn has_claim(&self, claim: ClaimId) -> bool {
+        ReadStore::get(self.store(), BuiltinTable::ActionClaims.get_tree(), &claim.0).is_some()
     }
 
     /// Returns every claimed attempt with its action.

@@ -1,6 +1,6 @@
 //! Bounds the attempts of actions in flight, whose responses the size limit cannot refuse.
 
-use curlew_types::http::{AttemptOutcome, count_header_bytes};
+use curlew_types::http::AttemptOutcome;
 use curlew_types::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES};
 
 use crate::Version;
@@ -36,10 +36,7 @@ impl ResponseBudget {
 
     /// Counts `outcome`, which has committed without its handler.
     pub fn charge_outcome(&mut self, outcome: &AttemptOutcome) {
-        let size_bytes = match outcome {
-            AttemptOutcome::Answered(response) => count_header_bytes(&response.headers) + response.body.len(),
-            _ => 0,
-        };
+        let size_bytes = outcome.count_response_bytes();
         if let Some(credit_bytes) = &mut self.credit_bytes {
             *credit_bytes = credit_bytes.saturating_sub(size_bytes as u64 + OUTCOME_OVERHEAD_BYTES);
         }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use curlew_state::Version;
 use curlew_types::internal_calls::QueueKey;
 use curlew_types::{ActionLimits, TaskId};
@@ -49,6 +50,13 @@ pub(super) struct ActionQueue {
 /// Returns the part of `slot_count` that one action or origin may hold, so that one that hangs leaves slots to the others.
 fn compute_share(slot_count: usize) -> usize {
     (slot_count - slot_count.div_ceil(4)).max(slot_count.min(1))
+}
+
+impl Slot {
+    /// Returns the origin of the attempt's request, which is empty while it is unknown.
+    pub fn get_origin(&self) -> Arc<str> {
+        self.origin.clone().unwrap_or_default()
+    }
 }
 
 impl ActionQueue {
@@ -133,11 +141,23 @@ impl ActionQueue {
         }
     }
 
-    /// Notes the request that was built for `slot`.
-    pub fn record_request(&mut self, slot: &mut Slot, origin: &str, size_bytes: usize) {
+    /// Returns a slot for an attempt of an earlier leader. It counts for no origin until [`Self::set_origin`].
+    pub fn add_orphan_slot(&mut self) -> Slot {
+        let mut slot = Slot { key: QueueKey(Bytes::new()), origin: None, request_bytes: Some(0) };
+        self.slot_count += 1;
+        self.set_origin(&mut slot, "");
+        slot
+    }
+
+    pub fn set_origin(&mut self, slot: &mut Slot, origin: &str) {
         let origin = Arc::<str>::from(origin);
         self.origins.entry(Arc::clone(&origin)).or_default().slot_count += 1;
         self.leave_origin(slot.origin.replace(origin));
+    }
+
+    /// Notes the request that was built for `slot`.
+    pub fn record_request(&mut self, slot: &mut Slot, origin: &str, size_bytes: usize) {
+        self.set_origin(slot, origin);
         slot.request_bytes = Some(size_bytes);
         self.unbuilt_count -= 1;
         self.request_bytes += size_bytes;

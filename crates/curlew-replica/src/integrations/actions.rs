@@ -2,6 +2,7 @@
 //! commit the outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_state::{ResponseBudget, Version};
@@ -10,12 +11,13 @@ use curlew_types::internal_calls::{
     BuiltRequest, CLAIM_ATTEMPTS_PROCEDURE, ClaimArguments, ClaimId, FINISH_ATTEMPT_PROCEDURE,
     FinishArguments, QueueKey, RequestArguments, decode_result,
 };
-use curlew_types::{CallError, CallbackKind, Cursor, ErrorOutcome, Name, TaskId};
+use curlew_types::{CallError, CallbackKind, Cursor, ErrorOutcome, Name, NodeName, TaskId};
 
 use super::action_queue::{ActionQueue, Slot};
 use super::calls::{CallQueue, Reply};
-use super::{OutboundAttempt, Purpose};
-use crate::{Outbox, Output};
+use super::handover::{HandoverMessage, HeldAttempt, ORPHAN_TIMEOUT};
+use super::{EgressCommand, OutboundAttempt, Purpose};
+use crate::{Outbox, Output, PeerMessage};
 
 /// The delay after a call that the node could not run.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -35,6 +37,8 @@ enum Step {
     /// With the cursor of the claim's record.
     BuildRequest(Option<Cursor>),
     Send,
+    /// Waits until this time for the outcome from the earlier leader that claimed it.
+    AwaitHolder(Duration),
     /// Commits the outcome, and the handler with it if the attempt is the last.
     RunHandler(AttemptOutcome),
     /// Commits the outcome without the handler, because the previous step has failed.
@@ -43,9 +47,10 @@ enum Step {
 
 struct Attempt {
     action: TaskId,
-    /// An attempt of an earlier leader has none.
-    slot: Option<Slot>,
+    slot: Slot,
     step: Step,
+    /// The earlier leader that has forwarded the outcome.
+    holder: Option<NodeName>,
 }
 
 #[derive(Default)]
@@ -57,6 +62,9 @@ pub(super) struct ActionDispatcher {
     response_budget: ResponseBudget,
     /// When to make the call of each attempt that awaits no reply.
     due_steps: BTreeSet<(Duration, ClaimId)>,
+    /// The claims of the calls that have failed. They may have committed, or may still commit.
+    unconfirmed_claims: Vec<Vec<ClaimId>>,
+    is_stopping: bool,
     /// Nothing is claimed or probed before it.
     select_at: Duration,
     check_orphans_at: Duration,
@@ -79,13 +87,14 @@ impl ActionDispatcher {
     pub fn advance_attempts(&mut self, now: Duration, version: &Version, calls: &mut CallQueue) {
         if now >= self.check_orphans_at {
             self.check_orphans_at = now + ORPHAN_CHECK_INTERVAL;
-            self.adopt_orphans(now, version);
+            self.check_orphans(now, version);
         }
+        self.confirm_claims(now, version, calls);
         while let Some(&(_, claim)) = self.due_steps.first().filter(|(due_at, _)| *due_at <= now) {
             self.due_steps.pop_first();
             self.start_step(version, claim, calls);
         }
-        if now >= self.select_at {
+        if now >= self.select_at && !self.is_stopping {
             let response_count = self.response_budget.count_storable_responses(version);
             let find_next = |id: &TaskId| version.find_queued_action(TaskId(id.0 + 1));
             let mut actions = BTreeSet::from_iter(std::iter::successors(find_next(&TaskId(0)), find_next));
@@ -97,18 +106,99 @@ impl ActionDispatcher {
         }
     }
 
-    /// Ends the attempts that were claimed by an earlier leader, or by a call whose reply was lost.
-    fn adopt_orphans(&mut self, now: Duration, version: &Version) {
+    /// Claims no further attempt.
+    pub fn stop_claiming(&mut self) {
+        self.is_stopping = true;
+    }
+
+    /// Returns whether an attempt's outcome would be lost with this node.
+    pub fn has_own_attempts(&self) -> bool {
+        self.attempts.values().any(|attempt| !matches!(attempt.step, Step::AwaitHolder(_)))
+    }
+
+    /// Returns the attempts that this leadership has claimed, at its end.
+    pub fn into_held_attempts(self) -> impl Iterator<Item = (ClaimId, HeldAttempt)> {
+        self.attempts.into_iter().filter_map(|(claim, Attempt { action, slot, step, holder })| {
+            let outcome = match step {
+                Step::Claim | Step::BuildRequest(_) => Some(AttemptOutcome::Abandoned),
+                Step::Send => None,
+                Step::RunHandler(outcome) | Step::StoreOutcome(outcome) if holder.is_none() => Some(outcome),
+                _ => return None,
+            };
+            Some((claim, HeldAttempt { action, origin: slot.get_origin(), outcome }))
+        })
+    }
+
+    /// Counts the attempts of earlier leaders against the limits, and ends those that no node holds.
+    fn check_orphans(&mut self, now: Duration, version: &Version) {
         for (claim, action) in version.list_claims() {
-            if !self.attempts.contains_key(&claim) && !is_paused(version, action) {
-                self.attempts.insert(claim, Attempt { action, slot: None, step: Step::Send });
-                self.end_attempt(
-                    now,
-                    claim,
-                    AttemptOutcome::Unanswered("the leader changed during the attempt".into()),
-                );
+            if !is_paused(version, action) {
+                self.adopt_attempt(now, claim, action);
             }
         }
+        let is_expired = |step: &Step| matches!(step, Step::AwaitHolder(deadline) if *deadline <= now);
+        let expired = self.attempts.iter().filter(|(_, attempt)| is_expired(&attempt.step));
+        for claim in Vec::from_iter(expired.map(|(claim, _)| *claim)) {
+            let outcome = AttemptOutcome::Unanswered("the leader changed during the attempt".into());
+            self.set_step(now, claim, Step::RunHandler(outcome));
+        }
+    }
+
+    /// Returns the attempt `claim`, which is an earlier leader's if it is not known.
+    fn adopt_attempt(&mut self, now: Duration, claim: ClaimId, action: TaskId) -> &mut Attempt {
+        self.attempts.entry(claim).or_insert_with(|| {
+            self.slot_count += 1;
+            let slot = self.queues.entry(action).or_default().add_orphan_slot();
+            Attempt { action, slot, step: Step::AwaitHolder(now + ORPHAN_TIMEOUT), holder: None }
+        })
+    }
+
+    /// Keeps waiting for the attempts `claims` at `origin`, which an earlier leader holds.
+    pub fn extend_holds(&mut self, now: Duration, origin: &Arc<str>, claims: &[ClaimId]) {
+        for claim in claims {
+            if let Some(Attempt { action, slot, step: Step::AwaitHolder(deadline), .. }) =
+                self.attempts.get_mut(claim)
+            {
+                *deadline = now + ORPHAN_TIMEOUT;
+                if slot.get_origin() != *origin {
+                    self.queues.entry(*action).or_default().set_origin(slot, origin);
+                }
+            }
+        }
+    }
+
+    /// Commits the outcome that `holder` has forwarded. The claim need not be applied here yet, because the executor
+    /// runs the call after every record of an earlier leader.
+    pub fn finish_held_attempt(&mut self, now: Duration, holder: NodeName, arguments: FinishArguments) {
+        let FinishArguments { action, claim, outcome } = arguments;
+        let attempt = self.adopt_attempt(now, claim, action);
+        attempt.holder = Some(holder);
+        if let Step::AwaitHolder(_) = attempt.step {
+            self.set_step(now, claim, Step::RunHandler(outcome));
+        }
+    }
+
+    /// Continues the attempts of each failed claim that has committed, and repeats the others.
+    fn confirm_claims(&mut self, now: Duration, version: &Version, calls: &mut CallQueue) {
+        for claims in std::mem::take(&mut self.unconfirmed_claims) {
+            if claims.iter().any(|claim| version.has_claim(*claim)) {
+                self.build_requests(now, claims, Some(version.cursor()));
+            } else if now >= self.select_at {
+                self.push_claims(claims, calls);
+            } else {
+                self.unconfirmed_claims.push(claims);
+            }
+        }
+    }
+
+    fn push_claims(&self, claims: Vec<ClaimId>, calls: &mut CallQueue) {
+        let arguments: ClaimArguments =
+            claims.iter().map(|claim| (self.attempts[claim].slot.key.clone(), *claim)).collect();
+        calls.push_mutation(CLAIM_ATTEMPTS_PROCEDURE, &arguments, Purpose::Action(ActionCall::Claim(claims)));
+    }
+
+    fn build_requests(&mut self, now: Duration, claims: Vec<ClaimId>, after: Option<Cursor>) {
+        claims.into_iter().for_each(|claim| self.set_step(now, claim, Step::BuildRequest(after)));
     }
 
     /// The entries of an action that a deploy has dropped are claimed too, which only removes them.
@@ -139,15 +229,14 @@ impl ActionDispatcher {
                 Purpose::Action(ActionCall::Probe(action, key)),
             );
         }
-        let mut claims = ClaimArguments::new();
+        let mut claims = Vec::new();
         for slot in slots {
             let claim = calls.draw_claim_id();
-            claims.push((slot.key.clone(), claim));
-            self.attempts.insert(claim, Attempt { action, slot: Some(slot), step: Step::Claim });
+            claims.push(claim);
+            self.attempts.insert(claim, Attempt { action, slot, step: Step::Claim, holder: None });
         }
         if !claims.is_empty() {
-            let call = ActionCall::Claim(claims.iter().map(|(_, claim)| *claim).collect());
-            calls.push_mutation(CLAIM_ATTEMPTS_PROCEDURE, &claims, Purpose::Action(call));
+            self.push_claims(claims, calls);
         }
     }
 
@@ -172,13 +261,12 @@ impl ActionDispatcher {
             (Step::RunHandler(outcome) | Step::StoreOutcome(outcome), _) => {
                 calls.push_mutation(FINISH_ATTEMPT_PROCEDURE, &create_arguments(outcome), purpose);
             }
-            (Step::Claim | Step::Send, _) => unreachable!("these steps are never due"),
+            (Step::Claim | Step::Send | Step::AwaitHolder(_), _) => unreachable!("these steps are never due"),
         }
     }
 
     /// Takes the `outcome` of the attempt `claim`, unless that belongs to an earlier leadership.
     pub fn end_attempt(&mut self, now: Duration, claim: ClaimId, outcome: AttemptOutcome) {
-        // A node that leads again has already ended its own earlier attempts as orphans.
         if self.attempts.get(&claim).is_some_and(|attempt| matches!(attempt.step, Step::Send)) {
             self.set_step(now, claim, Step::RunHandler(outcome));
         }
@@ -191,8 +279,16 @@ impl ActionDispatcher {
         }
     }
 
+    /// Removes an attempt whose outcome has committed.
+    fn finish_attempt(&mut self, version: &Version, claim: ClaimId, outbox: &mut Outbox) {
+        if let Some(holder) = &self.attempts[&claim].holder {
+            outbox.send(holder, PeerMessage::Handover(HandoverMessage::Finished(claim)));
+        }
+        self.remove_attempt(version, claim);
+    }
+
     fn remove_attempt(&mut self, version: &Version, claim: ClaimId) {
-        if let Some(Attempt { action, slot: Some(slot), .. }) = self.attempts.remove(&claim) {
+        if let Some(Attempt { action, slot, .. }) = self.attempts.remove(&claim) {
             self.slot_count -= 1;
             self.queues.entry(action).or_default().release_slot(version, slot);
         }
@@ -219,20 +315,18 @@ impl ActionDispatcher {
                 };
                 self.queues.entry(action).or_default().finish_probe(key, origin.as_deref());
             }
-            (ActionCall::Claim(claims), Ok((_, cursor))) => {
-                claims.into_iter().for_each(|claim| self.set_step(now, claim, Step::BuildRequest(cursor)));
-            }
+            (ActionCall::Claim(claims), Ok((_, cursor))) => self.build_requests(now, claims, cursor),
             (ActionCall::Claim(claims), Err(_)) => {
                 self.select_at = now + RETRY_DELAY;
-                claims.into_iter().for_each(|claim| self.remove_attempt(version, claim));
+                self.unconfirmed_claims.push(claims);
             }
             (ActionCall::Step(claim), reply) => match (&self.attempts[&claim].step, reply) {
                 (Step::BuildRequest(_), reply) => self.send_request(now, version, claim, reply, outbox),
                 (Step::StoreOutcome(outcome), Ok(_)) => {
                     self.response_budget.charge_outcome(outcome);
-                    self.remove_attempt(version, claim);
+                    self.finish_attempt(version, claim, outbox);
                 }
-                (_, Ok(_)) => self.remove_attempt(version, claim),
+                (_, Ok(_)) => self.finish_attempt(version, claim, outbox),
                 (Step::RunHandler(outcome), Err(_)) => {
                     self.set_step(now, claim, Step::StoreOutcome(outcome.clone()))
                 }
@@ -261,18 +355,16 @@ impl ActionDispatcher {
             }
             Err(_) => return self.due_steps.extend([(now + RETRY_DELAY, claim)]),
         };
-        let Some(Attempt { action, slot: Some(slot), step }) = self.attempts.get_mut(&claim) else {
-            unreachable!("only an attempt with a slot builds a request");
-        };
+        let Attempt { action, slot, step, .. } = self.attempts.get_mut(&claim).expect("its call has ended");
         *step = Step::Send;
         let size_bytes = request.url.len() + count_header_bytes(&request.headers) + request.body.len();
         self.queues.entry(*action).or_default().record_request(slot, &origin, size_bytes);
         let limits = version.catalog().get_action(*action).copied().unwrap_or_default();
-        outbox.push(Output::Egress(Box::new(OutboundAttempt {
+        outbox.push(Output::Egress(EgressCommand::Send(Box::new(OutboundAttempt {
             claim,
             action: get_action_name(version, *action).cloned().unwrap_or_default(),
             request,
             timeout: Duration::from_millis(limits.get_timeout_ms()),
-        })));
+        }))));
     }
 }

@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 
+use curlew_protocol::link::MemberStatus;
 use curlew_protocol::presence::{PresenceReport, PresenceRequest};
 use curlew_state::{AppliedTask, Version};
-use curlew_types::{Epoch, Term};
+use curlew_types::{ClusterVersion, Epoch, NodeName, Term};
 use rand::Rng;
 
-use super::{IntegrationsInput, Leadership};
+use super::{IntegrationsInput, Leadership, Succession};
 use crate::{LinkId, Outbox, Output};
 
 #[derive(Default)]
 pub(crate) struct IntegrationFeed {
     /// What the machine was last told.
     leadership: Option<Leadership>,
+    succession: Succession,
     /// Whether a record since the last step may have queued an occurrence of an action.
     has_queued_occurrence: bool,
 }
@@ -44,6 +46,26 @@ impl IntegrationFeed {
         });
         if previous.is_some() || self.leadership.is_some() {
             outbox.push(Output::Integrations(IntegrationsInput::SetLeadership(self.leadership.clone())));
+        }
+    }
+
+    /// Tells the machine of the node `name` if `leader`, or whether one of `members` can succeed it, has changed.
+    pub fn report_succession(
+        &mut self,
+        name: &NodeName,
+        leader: Option<&NodeName>,
+        members: &[MemberStatus],
+        version: &Version,
+        outbox: &mut Outbox,
+    ) {
+        let may_forward = version.get_cluster_version() >= ClusterVersion::SECOND;
+        let succession = Succession {
+            leader: leader.filter(|leader| may_forward || *leader == name).cloned(),
+            is_possible: may_forward && members.iter().any(|member| member.voter && member.name != *name),
+        };
+        if succession != self.succession {
+            self.succession = succession.clone();
+            outbox.push(Output::Integrations(IntegrationsInput::SetSuccession(succession)));
         }
     }
 

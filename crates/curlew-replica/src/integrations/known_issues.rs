@@ -267,7 +267,6 @@ fn an_unverified_report_keeps_a_subject_online_for_less_than_a_day() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a claim whose request was never sent uses up an attempt")]
 fn an_attempt_whose_claim_commits_without_a_reply_is_sent() {
     let mut state = TestState::from_source(ACTION_SOURCE);
     state.queue_new_occurrence();
@@ -286,10 +285,7 @@ fn an_attempt_whose_claim_commits_without_a_reply_is_sent() {
     });
     dispatcher.advance_attempts(now, &state.get_version(), &mut calls);
     let [(procedure, _)] = &calls.take_unsent_calls()[..] else { panic!("expected one call") };
-    assert_eq!(
-        &**procedure, "send.request",
-        "known issue: a claim whose request was never sent uses up an attempt"
-    );
+    assert_eq!(&**procedure, "send.request", "a claim whose request was never sent uses up an attempt");
 }
 
 #[test]

@@ -488,6 +488,8 @@ impl Router {
         let term =
             (self.consensus.role == Role::Leader).then_some((self.consensus.epoch, self.consensus.term));
         self.integrations.handle_tick(term, &self.version, &mut self.random, outbox);
+        let ConsensusView { leader, members, .. } = &*self.consensus;
+        self.integrations.report_succession(&self.name, leader.as_ref(), members, &self.version, outbox);
         self.query_wait = self.queries.take_mean_wait();
         self.send_reports(now, outbox);
         if std::mem::take(&mut self.has_served_clients) {

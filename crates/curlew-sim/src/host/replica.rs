@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
-    Applier, Checkpointer, ClockOffset, CommittedLog, Delivery, Driver, Executor, ExecutorInput, Inspector,
-    Integrations, LinkId, LinkReceiver, LogMaintainer, LogWriter, MIN_WATCH_WORKER_COUNT, Now, Outbox,
-    Output, PeerMessage, QueryQueue, QueryWorker, ReplicaConfig, Router, RouterInput, SpeculationWorker,
-    StateMachine, Subscriptions, WatchQueue, WatchWorker, WorkId, boot_from_disk, dispatch_outputs,
+    Applier, Checkpointer, ClockOffset, CommittedLog, Delivery, Driver, EgressCommand, Executor,
+    ExecutorInput, Inspector, Integrations, LinkId, LinkReceiver, LogMaintainer, LogWriter,
+    MIN_WATCH_WORKER_COUNT, Now, Outbox, Output, PeerMessage, QueryQueue, QueryWorker, ReplicaConfig, Router,
+    RouterInput, SpeculationWorker, StateMachine, Subscriptions, WatchQueue, WatchWorker, WorkId,
+    boot_from_disk, dispatch_outputs,
 };
 use curlew_state::SizeLimit;
 use curlew_types::parallel::run_serially;
@@ -415,7 +416,9 @@ impl World {
             }
             Output::Subscriptions(input) => enqueue!(replica.subscriptions, input, ThreadKind::Subscriptions),
             Output::Integrations(input) => enqueue!(replica.integrations, input, ThreadKind::Integrations),
-            Output::Egress(attempt) => self.send_to_origin(host, *attempt),
+            Output::Egress(EgressCommand::Send(attempt)) => self.send_to_origin(host, *attempt),
+            // A simulated request arrives at once, so no later command concerns it.
+            Output::Egress(_) => {}
             Output::WatchWorker => {
                 let index = self.random.random_range(0..2);
                 let kind = [ThreadKind::FirstWatchWorker, ThreadKind::SecondWatchWorker][index];
@@ -430,6 +433,7 @@ impl World {
             Output::RelayLink(link, address) => self.relay_link(host, link, parse_host(&address)),
             Output::SetPeers(peers) => replica.peers = peers.keys().map(|name| parse_host(name)).collect(),
             Output::ReadyToExit => replica.observations.is_ready_to_exit = true,
+            Output::ShutdownStepAllowed(_) => {}
             Output::Fatal(reason) => self.handle_fatal_error(host, &reason),
         }
     }

@@ -182,6 +182,7 @@ impl Transaction<'_> {
                 let error_bytes = encode_value(&task.last_error).len() as i64;
                 task.last_error.take_if(|_| !runs_handler && !overlay.has_capacity_for_growth(error_bytes));
             }
+            Verdict::Repeat => task.run_at_ms = Some(time_ms),
             Verdict::Final(response) if runs_handler => {
                 record_task_write(overlay, key, None);
                 inputs.occurrence.attempt = 1;

@@ -68,9 +68,19 @@ pub enum AttemptOutcome {
     Forbidden(String),
     /// The response passed a limit on size, as that of a later attempt would.
     Oversized(String),
+    /// The request was not sent because its node stopped leading, so the attempt does not count.
+    Abandoned,
 }
 
 impl AttemptOutcome {
+    /// Returns the size of the response's headers and body, or 0 without a response.
+    pub fn count_response_bytes(&self) -> usize {
+        match self {
+            Self::Answered(response) => count_header_bytes(&response.headers) + response.body.len(),
+            _ => 0,
+        }
+    }
+
     /// Returns the outcome of an attempt whose request callback has failed with `error`.
     pub fn from_request_error(CallError { code, message, admin_message, .. }: &CallError) -> Self {
         Self::NotSent(format!("request failed with {code}: {}", admin_message.as_ref().unwrap_or(message)))

@@ -1,7 +1,5 @@
 //! The correct behaviour of actions and endpoints, where a known issue prevents it.
 
-use std::io::{ErrorKind, Read};
-use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -10,66 +8,6 @@ use curlew_gateway::token::read_unix_time_ms;
 use super::*;
 use crate::backups::{create_bulk_command, start_uninitialized_cluster, take_backup};
 use crate::deploys::deploy_source;
-
-/// Starts three nodes, and schedules an action with one attempt at `url`. Returns the leader's index too.
-fn start_single_attempt(url: &str) -> (LocalCluster, Caller, usize) {
-    let source = std::fs::read_to_string(Path::new(APP_DIRECTORY).join("app.ts")).unwrap();
-    let directory = tempfile::TempDir::new().unwrap();
-    std::fs::write(directory.path().join("app.ts"), source.replace("maxAttempts: 3", "maxAttempts: 1"))
-        .unwrap();
-    let mut cluster = prepare_cluster(3, &format!("KEY={KEY}"), &[]);
-    cluster.start_all().unwrap();
-    cluster.deploy(directory.path()).unwrap();
-    let (admin, leader_index) =
-        (create_caller(&cluster, "admin", "admin"), cluster.wait_for_leader().unwrap());
-    admin.call("schedule", json!({ "topic": "a", "url": url }));
-    (cluster, admin, leader_index)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a planned handover loses a response")]
-fn a_handler_gets_the_response_to_a_request_from_before_a_planned_handover() {
-    let origin = Origin::start();
-    let (mut cluster, admin, _) = start_single_attempt(&origin.url);
-    let request = origin.take_request();
-    let leader_index = cluster.wait_for_leader().unwrap();
-    wait_until("another node leads", || {
-        let target_name = cluster.nodes()[(leader_index + 1) % 3].name().to_owned();
-        // A transfer can time out on a busy machine.
-        drop(cluster.run_admin_command(["leader", "transfer", &target_name]));
-        cluster.wait_for_leader().unwrap() != leader_index
-    });
-    request.respond(200, "");
-    let note = wait_for_notes(&admin, "a", 1);
-    assert_eq!(note["status"], 200, "known issue: a planned handover loses a response: {note}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a deposed leader continues an attempt after its handler")]
-fn a_deposed_leader_abandons_an_attempt_whose_request_is_unsent() {
-    // The origin never answers the TLS handshake, so the request stays unsent.
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    listener.set_nonblocking(true).unwrap();
-    let (mut cluster, admin, leader_index) =
-        start_single_attempt(&format!("https://{}", listener.local_addr().unwrap()));
-    let mut connection = None;
-    wait_until("the leader has connected", || {
-        connection = listener.accept().ok();
-        connection.is_some()
-    });
-    cluster.nodes_mut()[leader_index].pause().unwrap();
-    let follower_admin = admin.with_url(&cluster.urls()[(leader_index + 1) % 3]);
-    wait_for_notes(&follower_admin, "a", 1);
-    cluster.nodes_mut()[leader_index].resume().unwrap();
-    wait_for_notes(&admin.with_url(&cluster.urls()[leader_index]), "a", 1);
-
-    let (mut stream, _) = connection.unwrap();
-    stream.set_nonblocking(false).unwrap();
-    stream.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
-    let is_open =
-        stream.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
-    assert!(!is_open, "known issue: a deposed leader continues an attempt after its handler");
-}
 
 #[test]
 #[should_panic(expected = "known issue: a 409 after a proxy's 504 is final and certain")]

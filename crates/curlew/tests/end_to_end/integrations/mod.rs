@@ -2,6 +2,7 @@
 
 mod actions;
 mod endpoints;
+mod handovers;
 mod known_issues;
 mod orders;
 mod origin;
