@@ -9,7 +9,9 @@ use curlew_types::limits::MIN_OVERLOAD_BACKLOG;
 use curlew_types::{CallError, CallResult, Catalog, Cursor, NodeName};
 use serde::Serialize;
 
-use crate::integrations::{EgressCommand, INTEGRATIONS_LINK, IntegrationsInput, ShutdownStep};
+use crate::integrations::{
+    EgressCommand, HandoverMessage, INTEGRATIONS_LINK, IntegrationsInput, ShutdownStep,
+};
 use crate::{
     ApplierInput, CallStart, CheckpointerInput, CommittedLogInput, DriverInput, ExecutorInput,
     InspectorInput, LogMaintainerInput, LogWriterInput, Measurement, Observer, PeerMessage, RouterInput,
@@ -220,6 +222,10 @@ impl Outbox {
     pub(crate) fn send(&mut self, to: &NodeName, message: PeerMessage) {
         let is_local = *to == self.name;
         self.push(if is_local { message.route(to.clone()) } else { Output::Peer(to.clone(), message) });
+    }
+
+    pub(crate) fn send_handover(&mut self, to: &NodeName, message: HandoverMessage) {
+        self.send(to, PeerMessage::Handover(message));
     }
 
     pub(crate) fn respond(&mut self, link: LinkId, response: LinkResponse) {

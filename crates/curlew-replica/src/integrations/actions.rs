@@ -17,7 +17,7 @@ use super::action_queue::{ActionQueue, Slot};
 use super::calls::{CallQueue, Reply};
 use super::handover::{HandoverMessage, HeldAttempt, ORPHAN_TIMEOUT};
 use super::{EgressCommand, OutboundAttempt, Purpose};
-use crate::{Outbox, Output, PeerMessage};
+use crate::{Outbox, Output};
 
 /// The delay after a call that the node could not run.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -282,7 +282,7 @@ impl ActionDispatcher {
     /// Removes an attempt whose outcome has committed.
     fn finish_attempt(&mut self, version: &Version, claim: ClaimId, outbox: &mut Outbox) {
         if let Some(holder) = &self.attempts[&claim].holder {
-            outbox.send(holder, PeerMessage::Handover(HandoverMessage::Finished(claim)));
+            outbox.send_handover(holder, HandoverMessage::Finished(claim));
         }
         self.remove_attempt(version, claim);
     }

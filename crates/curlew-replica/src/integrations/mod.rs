@@ -30,7 +30,7 @@ pub use self::handover::HandoverMessage;
 use self::handover::{HeldAttempts, LEASE_DURATION, RENEWAL_INTERVAL};
 pub use self::presence::is_presence_retried;
 use self::presence::{PresenceCall, PresenceTracker};
-use crate::{LinkId, LinkReceiver, Now, Outbox, Output, PeerMessage, ReplicaConfig, StateMachine};
+use crate::{LinkId, LinkReceiver, Now, Outbox, Output, ReplicaConfig, StateMachine};
 
 /// The link of the machine's own calls. No host assigns it.
 pub(crate) const INTEGRATIONS_LINK: LinkId = LinkId(u64::MAX - 1);
@@ -181,7 +181,7 @@ impl Integrations {
         match message {
             HandoverMessage::Hold { sent_at, claims } if is_leading => {
                 claims.iter().for_each(|(origin, claims)| self.actions.extend_holds(now, origin, claims));
-                outbox.send(&from, PeerMessage::Handover(HandoverMessage::Lease { started_at: sent_at }));
+                outbox.send_handover(&from, HandoverMessage::Lease { started_at: sent_at });
             }
             HandoverMessage::Finish(arguments) if self.leadership.is_some() => {
                 self.actions.finish_held_attempt(now, from, arguments)
@@ -275,7 +275,7 @@ impl StateMachine for Integrations {
         }
         let messages = self.held.take_messages(now);
         if let Some(leader) = &self.succession.leader {
-            messages.into_iter().for_each(|message| outbox.send(leader, PeerMessage::Handover(message)));
+            messages.into_iter().for_each(|message| outbox.send_handover(leader, message));
         }
         self.advance_shutdown(now, outbox);
         (!self.held.is_empty() || self.next_shutdown_step.is_some()).then_some(now + RENEWAL_INTERVAL / 4)
