@@ -1,5 +1,7 @@
 # Cluster time is the lower median
 
+[Floors](bugs/slow-clock-among-two-voters.md) have since extended this rule for two voters.
+
 **Problem.** With two reachable voters whose clocks disagree, the old estimate chose a time between them. It continued its own last
 value, took over a peer's "confirmed" one, and treated a clock behind the last record as the wrong one. Three fixes built that
 ([first](bugs/slow-clock-delays-tasks.md), [second](bugs/slow-clock-hands-time-to-fast-clock.md), [third](bugs/delayed-reports-slow-cluster-time.md)), and

@@ -76,7 +76,7 @@ tests:
             exp_annotations:
               summary: >-
                 The clock of n2 differs from cluster time by 30s.
-                Check NTP on every node: with two voters, the slower clock delays tasks and logins.
+                Check NTP on every node: with two voters, the slower clock can delay tasks and logins.
   - name: the fingerprints of idempotency keys outgrow their budget
     interval: 1m
     input_series:

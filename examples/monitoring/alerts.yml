@@ -51,7 +51,7 @@ groups:
         annotations:
           summary: >-
             The clock of {{ $labels.instance }} differs from cluster time by {{ $value | humanizeDuration }}.
-            Check NTP on every node: with two voters, the slower clock delays tasks and logins.
+            Check NTP on every node: with two voters, the slower clock can delay tasks and logins.
       - alert: CurlewCompilerMismatch
         expr: curlew_compiler_rechecks_total{result="different"} > 0
         labels: { severity: critical }

@@ -189,7 +189,7 @@ impl NodeMetrics {
             )),
             clock_offset: public.add_metric(Gauge::new(
                 "curlew_clock_offset_seconds",
-                "How far this node's wall clock is ahead of the lower median of the voters' clocks.",
+                "How far this node's wall clock is ahead of cluster time.",
             )),
             live_queries: public.add_gauges(
                 "curlew_live_queries",

@@ -83,7 +83,7 @@ pub enum Measurement<'a> {
     QueueSize(Queue, (usize, usize)),
     /// The router's current version and cluster time, several times a second.
     State(&'a Version, u64),
-    /// The milliseconds by which this node's wall clock is ahead of the voters' lower median.
+    /// The milliseconds by which this node's wall clock is ahead of cluster time.
     ClockOffset(i64),
     /// The memory of the applier's trees.
     Memory(MemoryUsage),

@@ -9,6 +9,7 @@ use curlew_storage::{TransferRequest, TransferResponse};
 use curlew_types::{ClusterVersion, Cursor, LogIndex, NodeName, Release, Seq};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_clock::ClockReport;
 use crate::{
     CheckpointerInput, CommittedLogInput, DriverInput, ExecutorInput, HandoverMessage, IntegrationsInput,
     Output, RouterInput, WorkId,
@@ -128,6 +129,8 @@ pub struct MemberReport {
     /// Whether it knows that the compiler of `release` is wrong for some call.
     #[serde(default)]
     pub(crate) has_compiler_mismatch: bool,
+    #[serde(default)]
+    pub(crate) clock: ClockReport,
 }
 
 /// A node's hash of its state at a marker.

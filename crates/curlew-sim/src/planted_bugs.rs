@@ -185,8 +185,8 @@ pub const BUGS: &[Bug] = &[
         name: "follow-fastest-clock",
         edits: &[(
             "curlew-replica/src/cluster_clock.rs",
-            "samples.sort_unstable();",
-            "samples.fill(*samples.iter().max()?);",
+            "walls.sort_unstable();",
+            "walls = vec![*walls.iter().max().unwrap(); 3];",
         )],
     },
     Bug {

@@ -8,7 +8,7 @@ use curlew_state::SizeLimit;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{ClusterVersion, NodeName, Release};
 
-use crate::cluster_clock::{ClockOffset, RecentOffsets, choose_lower_median};
+use crate::cluster_clock::{ClockOffset, ClockReport, ClusterClock, MemberClock};
 use crate::message::Now;
 use crate::peer_message::MemberReport;
 
@@ -18,13 +18,13 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(MAJORITY_TIMEOUT_MS);
 #[derive(Default)]
 pub(super) struct Members {
     reports: BTreeMap<NodeName, ReceivedReport>,
-    clock: Option<ClockOffset>,
+    clock: ClusterClock,
 }
 
 struct ReceivedReport {
     report: MemberReport,
     received_at: Duration,
-    offsets: RecentOffsets,
+    clock: MemberClock,
 }
 
 /// Returns whether `member` votes, or will once it has caught up, as after the repair of its disk.
@@ -34,32 +34,37 @@ fn has_voter_role(member: &MemberStatus) -> bool {
 
 impl Members {
     /// Records a report. A node records its own too.
-    pub fn insert(&mut self, now: Duration, name: NodeName, report: MemberReport) {
-        let mut offsets = self.reports.remove(&name).map(|received| received.offsets).unwrap_or_default();
-        offsets.push_offset(ClockOffset::new(report.wall_ms, now));
-        self.reports.insert(name, ReceivedReport { report, received_at: now, offsets });
+    pub fn insert(&mut self, now: Now, name: NodeName, report: MemberReport) {
+        let mut clock = self.reports.remove(&name).map(|received| received.clock).unwrap_or_default();
+        clock.add_report(now.monotonic, report.wall_ms, &report.clock);
+        self.clock.inherit_floor(now, &report.clock);
+        self.reports.insert(name, ReceivedReport { report, received_at: now.monotonic, clock });
     }
 
-    /// Forgets stale reports and estimates cluster time from the rest. Without a majority of
-    /// reports the last estimate runs on, but it has no influence on the next one.
+    pub fn create_clock_report(&self, now: Now) -> ClockReport {
+        self.clock.create_report(now.monotonic)
+    }
+
+    /// Forgets stale reports and estimates cluster time from the rest. `record_time_ms` is the last applied record's time.
     pub fn update_clock(
         &mut self,
-        now: Duration,
+        now: Now,
         members: &[MemberStatus],
         is_settled: bool,
+        record_time_ms: u64,
     ) -> Option<ClockOffset> {
-        self.reports.retain(|_, received| now.saturating_sub(received.received_at) < REPORT_LIFETIME);
+        self.reports
+            .retain(|_, received| now.monotonic.saturating_sub(received.received_at) < REPORT_LIFETIME);
         // A voter that catches up counts only while it reports, because it is no part of a majority.
         let has_clock = |member: &&MemberStatus| {
             member.voter || (has_voter_role(member) && self.reports.contains_key(&member.name))
         };
         let voters = || members.iter().filter(has_clock);
-        let mut samples: Vec<_> =
-            voters().filter_map(|voter| self.reports.get(&voter.name)?.offsets.get_least_delayed()).collect();
+        let clocks = Vec::from_iter(voters().filter_map(|voter| Some(&self.reports.get(&voter.name)?.clock)));
         // While an epoch starts, its founder is the only voter, and its clock may be the wrong one.
         let voter_count = voters().count().max(if is_settled { 1 } else { 2 });
-        self.clock = choose_lower_median(&mut samples, voter_count).or(self.clock);
-        self.clock
+        self.clock.update_estimate(now, &clocks, voter_count, record_time_ms);
+        self.get_clock()
     }
 
     /// Returns the least size limit of the voters if that is not `current`. While a voter is silent, the limit
@@ -86,12 +91,12 @@ impl Members {
     }
 
     pub fn get_clock(&self) -> Option<ClockOffset> {
-        self.clock
+        self.clock.get_estimate()
     }
 
     /// Returns the estimate of cluster time, or the local wall clock before there is one.
     pub fn get_time_ms(&self, now: Now) -> u64 {
-        self.clock.map_or(now.wall_ms, |clock| clock.to_time_ms(now.monotonic))
+        self.get_clock().map_or(now.wall_ms, |clock| clock.to_time_ms(now.monotonic))
     }
 
     /// Adds what `member` last reported, unless it claimed to lead and this node follows another `leader`.
@@ -125,6 +130,7 @@ mod tests {
 
     const START_MS: u64 = 100_000_000;
     const HOUR_MS: i64 = 3_600_000;
+    const START: Now = Now { monotonic: Duration::ZERO, wall_ms: 0 };
 
     fn create_report(wall_ms: u64) -> MemberReport {
         MemberReport {
@@ -140,6 +146,7 @@ mod tests {
             release: Release::get_current(),
             zone: None,
             has_compiler_mismatch: false,
+            clock: ClockReport::default(),
         }
     }
 
@@ -153,7 +160,7 @@ mod tests {
         (1..=voter_count).map(create_voter).collect()
     }
 
-    /// One node's view of the voters' clocks.
+    /// The first voter's view of the wall clocks. No voter reports a floor, as in release 0.4.0.
     struct ClockFixture {
         members: Members,
         voters: Vec<MemberStatus>,
@@ -170,11 +177,12 @@ mod tests {
         fn compute_error_ms(&mut self, errors_ms: &[i64]) -> Option<i64> {
             self.now += Duration::from_millis(100);
             let time_ms = START_MS + self.now.as_millis() as u64;
+            let now = Now { monotonic: self.now, wall_ms: time_ms.saturating_add_signed(errors_ms[0]) };
             for (voter, &error_ms) in self.voters.iter().zip(errors_ms) {
                 let report = create_report(time_ms.saturating_add_signed(error_ms));
-                self.members.insert(self.now, voter.name.clone(), report);
+                self.members.insert(now, voter.name.clone(), report);
             }
-            let clock = self.members.update_clock(self.now, &self.voters, true)?;
+            let clock = self.members.update_clock(now, &self.voters, true, 0)?;
             Some(clock.to_time_ms(self.now).cast_signed() - time_ms.cast_signed())
         }
 
@@ -187,9 +195,9 @@ mod tests {
     #[test]
     fn a_sole_voter_sets_cluster_time_only_once_its_epoch_has_formed() {
         let (mut members, voters) = (Members::default(), create_voters(1));
-        members.insert(Duration::ZERO, voters[0].name.clone(), create_report(0));
-        assert_eq!(members.update_clock(Duration::ZERO, &voters, false), None);
-        assert!(members.update_clock(Duration::ZERO, &voters, true).is_some());
+        members.insert(START, voters[0].name.clone(), create_report(0));
+        assert_eq!(members.update_clock(START, &voters, false, 0), None);
+        assert!(members.update_clock(START, &voters, true, 0).is_some());
     }
 
     #[test]
@@ -202,7 +210,7 @@ mod tests {
     }
 
     #[test]
-    fn one_wrong_clock_moves_cluster_time_only_if_it_is_the_slower_of_two() {
+    fn without_floors_one_wrong_clock_moves_cluster_time_only_if_it_is_the_slower_of_two() {
         // Each gives a clock's error after some milliseconds: fast, slow, at a fast rate, at a slow rate, stopped.
         let faults: [fn(i64) -> i64; 5] = [
             |_| HOUR_MS,
@@ -258,25 +266,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: cluster time follows the slower of two clocks")]
-    fn cluster_time_continues_when_only_a_correct_and_a_slow_clock_remain() {
-        let mut fixture = ClockFixture::new(3);
-        assert_eq!(fixture.compute_settled_error_ms(&[0, -HOUR_MS, 0]), Some(0));
-        let error_ms = fixture.compute_settled_error_ms(&[0, -HOUR_MS]).unwrap();
-        assert!(error_ms.abs() < 1_000, "known issue: cluster time follows the slower of two clocks");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: cluster time jumps when a third voter returns")]
-    fn a_delay_does_not_end_early_when_a_third_voter_returns() {
-        let mut fixture = ClockFixture::new(3);
-        assert_eq!(fixture.compute_settled_error_ms(&[0, -25_000, 0]), Some(0));
-        let scheduling_error_ms = fixture.compute_settled_error_ms(&[0, -25_000]).unwrap();
-        let step_ms = fixture.compute_error_ms(&[0, -25_000, 0]).unwrap() - scheduling_error_ms;
-        assert!(step_ms < 1_000, "known issue: cluster time jumps when a third voter returns");
-    }
-
-    #[test]
     fn cluster_time_recovers_from_delayed_reports() {
         let mut fixture = ClockFixture::new(3);
         assert_eq!(fixture.compute_settled_error_ms(&[0, -5_000]), Some(-5_000));
@@ -309,11 +298,11 @@ mod tests {
         let (mut members, mut voters) = (Members::default(), create_voters(2));
         let small_limit = SizeLimit { max_data_bytes: 1 << 20, memory_bytes: 1 << 30 };
         voters[1].voter = false;
-        members.insert(Duration::ZERO, voters[0].name.clone(), create_report(0));
+        members.insert(START, voters[0].name.clone(), create_report(0));
         assert_eq!(members.choose_size_limit(&voters, small_limit), None);
 
         let report = MemberReport { size_limit: small_limit, ..create_report(0) };
-        members.insert(Duration::ZERO, voters[1].name.clone(), report);
+        members.insert(START, voters[1].name.clone(), report);
         assert_eq!(members.choose_size_limit(&voters, small_limit), None);
         assert_eq!(members.choose_size_limit(&voters, SizeLimit::NONE), Some(small_limit));
 
@@ -326,7 +315,7 @@ mod tests {
     #[test]
     fn a_replaced_leader_is_not_shown_as_a_second_one() {
         let (mut members, member) = (Members::default(), create_voters(1).remove(0));
-        members.insert(Duration::ZERO, member.name.clone(), create_report(0));
+        members.insert(START, member.name.clone(), create_report(0));
         assert_eq!(members.describe(&member, Some(&"n1".into())).role, Some(Role::Leader));
         assert_eq!(members.describe(&member, Some(&"n2".into())), member);
     }

@@ -424,7 +424,7 @@ impl Router {
             self.compiler.record_mismatch();
         }
         self.top_level_limits.insert_limit(name.clone(), report.max_top_level_bytes);
-        self.members.insert(now.monotonic, name, report);
+        self.members.insert(now, name, report);
     }
 
     /// Reports to the other members and to the gateways.
@@ -442,13 +442,14 @@ impl Router {
             max_top_level_bytes: self.top_level_limits.compute_node_limit_bytes(self.size_limit.memory_bytes),
             zone: self.zone.clone(),
             has_compiler_mismatch: self.compiler.has_mismatch(),
+            clock: self.members.create_clock_report(now),
         };
         for member in self.consensus.members.iter().filter(|member| member.name != self.name) {
             outbox.send(&member.name, PeerMessage::MemberReport(report.clone()));
         }
         self.record_report(now, self.name.clone(), report);
         let ConsensusView { members, is_settled, .. } = &*self.consensus;
-        if let Some(clock) = self.members.update_clock(now.monotonic, members, *is_settled) {
+        if let Some(clock) = self.members.update_clock(now, members, *is_settled, self.version.time_ms()) {
             let limit_bytes =
                 self.top_level_limits.choose_limit_bytes(members, self.version.size_limit().memory_bytes);
             outbox.push(Output::Executor(ExecutorInput::SetMaxTopLevelBytes(limit_bytes)));

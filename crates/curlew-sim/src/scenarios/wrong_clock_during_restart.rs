@@ -42,7 +42,7 @@ fn a_gateway_takes_cluster_time_only_from_a_node_that_serves() {
 }
 
 #[test]
-fn a_wrong_clock_among_two_voters_delays_a_task_if_it_is_slow_and_never_advances_it() {
+fn a_wrong_clock_among_two_voters_neither_delays_a_task_nor_advances_it() {
     for error_ms in [3_600_000, -3_600_000] {
         run_scenario(move |world, [leader, wrong, absent]| {
             let call =
@@ -56,19 +56,16 @@ fn a_wrong_clock_among_two_voters_delays_a_task_if_it_is_slow_and_never_advances
             world.run_for(ms(19_000));
             assert!(world.servers[leader].is_ready() && world.servers[wrong].is_ready() && is_pending(world));
             world.run_for(ms(2_000));
-            assert_eq!(is_pending(world), error_ms < 0);
+            assert!(!is_pending(world));
 
-            // Calls commit although cluster time stands still.
             let call = world.start_mutation(leader, accept_job(0, 2));
             world.wait_for_commit(call);
             world.run_for(ms(5_500));
-            assert!(error_ms > 0 || !is_pending(world), "the third clock has not ended the delay");
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the slow one of two voters accepts an expired token")]
 fn a_slow_clock_accepts_no_expired_token_among_two_voters() {
     run_scenario(|world, [leader, slow, absent]| {
         let token =
@@ -84,13 +81,12 @@ fn a_slow_clock_accepts_no_expired_token_among_two_voters() {
         assert!(matches!(leader_frame, ServerFrame::Closed { error } if &*error.code == "token_expired"));
         assert!(
             !matches!(slow_frame, ServerFrame::Welcome { .. }),
-            "known issue: the slow one of two voters accepts an expired token"
+            "the slow one of two voters accepts an expired token"
         );
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: a revocation misses a used token after cluster time has moved back")]
 fn a_revocation_covers_a_used_token_while_one_of_two_voters_has_a_slow_clock() {
     run_scenario(|world, [leader, slow, absent]| {
         world.servers[slow].clock_error_ms = -30_000;
@@ -112,7 +108,7 @@ fn a_revocation_covers_a_used_token_while_one_of_two_voters_has_a_slow_clock() {
         );
         assert!(
             frames.iter().any(is_revocation),
-            "known issue: a revocation misses a used token after cluster time has moved back"
+            "a revocation misses a used token after cluster time has moved back"
         );
     });
 }
