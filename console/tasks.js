@@ -79,7 +79,7 @@ export async function showTasks(view, signal) {
     const name = nameSelect.value === ANY_NAME ? null : nameSelect.value;
     // The list shows a key with the prefix of its id.
     const keyPrefix = prefixInput.value.replace(/^key:/, "") || null;
-    const args = { state: stateSelect.value, name, keyPrefix };
+    const args = { state: stateSelect.value, name, keyPrefix, includeRecurring: true };
     return pager.showFirstPage(async (after) => {
       /** @type {Task[]} */
       const tasks = [];

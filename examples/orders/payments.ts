@@ -29,7 +29,9 @@ export const chargeCard = action({
   handler(ctx, { orderId }, response) {
     if (!response.ok) {
       const declinedState = ctx.db.get(orders, orderId)?.isCancelled ? "cancelled" : "unpaid";
-      ctx.db.update(orders, orderId, { state: response.isUncertain ? "review" : declinedState });
+      // Some proxies answer 503 for a request that they have forwarded.
+      const isDeclined = !response.isUncertain && response.status < 500;
+      ctx.db.update(orders, orderId, { state: isDeclined ? declinedState : "review" });
       return;
     }
     const chargeId: string = response.json().id;

@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Scheduled, or waiting to retry | Due at its time | | An ordinary run of the task, without code |
 //! | Queued | Parked | In `ActionQueue` | The leader's claim, once the action has capacity |
-//! | Claimed | Parked, under a key that no application knows | In `ActionClaims` | The attempt's outcome |
+//! | Claimed | Parked, under a key that no application can replace | In `ActionClaims` | The attempt's outcome |
 //! | Answered, if the handler failed | Due, with the response | | An ordinary run of the task |
 //!
 //! Cancelling or replacing a queued task leaves its entry in the queue, and the claim then finds no parked task.
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use curlew_types::http::{ActionResponse, AttemptOutcome, HttpResponse, find_header};
 use curlew_types::internal_calls::{ClaimId, QueueKey};
 use curlew_types::limits::MAX_ACTION_RETRY_AFTER_MS;
-use curlew_types::{CronSchedule, Seq, TaskId};
+use curlew_types::{CallError, CronSchedule, Seq, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::builtin_tables::BuiltinTable;
@@ -40,7 +40,7 @@ pub struct ClaimedAction {
     pub(crate) idempotency_key: [u8; 16],
     /// The key under which the application scheduled it.
     pub key: Option<Arc<str>>,
-    /// Whether an earlier attempt went unanswered.
+    /// Whether an earlier attempt may have taken effect without saying so.
     pub(crate) is_uncertain: bool,
     /// The final response, which is stored only if the handler could not commit with it at once.
     pub response: Option<ActionResponse>,
@@ -80,16 +80,32 @@ impl ClaimedAction {
         uuid::Builder::from_random_bytes(self.idempotency_key).into_uuid().to_string()
     }
 
-    /// Notes the `outcome` of an attempt that ended at `time_ms`, and decides what follows it.
-    pub(crate) fn judge_attempt(&mut self, outcome: AttemptOutcome, time_ms: u64, is_last: bool) -> Verdict {
-        self.is_uncertain |= matches!(outcome, AttemptOutcome::Unanswered(_) | AttemptOutcome::Oversized(_));
-        // A 409 may say that the origin is still working on the unanswered attempt.
+    /// Notes the `outcome` of an attempt that ended at `time_ms`, and decides what follows it. `last_error` is that of
+    /// the previous attempt.
+    pub(crate) fn judge_attempt(
+        &mut self,
+        outcome: AttemptOutcome,
+        last_error: Option<&CallError>,
+        time_ms: u64,
+        is_last: bool,
+    ) -> Verdict {
+        self.is_uncertain |= match &outcome {
+            // Some proxies answer 503 for a request that they have forwarded, which the origin's 409 then reveals.
+            AttemptOutcome::Answered(HttpResponse { status: 409, .. }) => {
+                last_error.is_some_and(|error| *error.message == *describe_status(503))
+            }
+            // Only 501 and 503 say that the request was not run.
+            AttemptOutcome::Answered(response) => matches!(response.status, 500 | 502 | 504..),
+            AttemptOutcome::Unanswered(_) | AttemptOutcome::Oversized(_) => true,
+            AttemptOutcome::NotSent(_) | AttemptOutcome::Forbidden(_) | AttemptOutcome::Abandoned => false,
+        };
+        // A 409 may say that the origin is still working on the uncertain attempt.
         let is_retried = |status| matches!(status, 408 | 429 | 500..) || (status == 409 && self.is_uncertain);
         let (HttpResponse { status, headers, body }, error) = match outcome {
             AttemptOutcome::Answered(response) if is_retried(response.status) && !is_last => {
                 let delay_ms = find_header(&response.headers, "retry-after")
                     .and_then(|text| parse_retry_after_ms(text, time_ms));
-                let reason = format!("the origin answered with status {}", response.status);
+                let reason = describe_status(response.status);
                 return Verdict::Retry(reason, delay_ms.unwrap_or(0).min(MAX_ACTION_RETRY_AFTER_MS));
             }
             AttemptOutcome::Answered(response) => (response, None),
@@ -106,9 +122,14 @@ impl ClaimedAction {
     }
 }
 
+fn describe_status(status: u16) -> String {
+    format!("the origin answered with status {status}")
+}
+
 /// Returns the delay from `time_ms` on that a `Retry-After` header asks for, in seconds or as a date.
 fn parse_retry_after_ms(text: &str, time_ms: u64) -> Option<u64> {
-    text.parse().ok().map(|seconds: u64| seconds.saturating_mul(1000)).or_else(|| {
+    let seconds = text.parse::<f64>().ok().filter(|seconds| seconds.is_finite() && *seconds >= 0.0);
+    seconds.map(|seconds| (seconds * 1000.0).ceil() as u64).or_else(|| {
         let since_epoch = httpdate::parse_http_date(text).ok()?.duration_since(std::time::UNIX_EPOCH).ok()?;
         Some((since_epoch.as_millis() as u64).saturating_sub(time_ms))
     })
@@ -122,6 +143,11 @@ impl Task {
 }
 
 impl Recurrence {
+    /// Returns the key under which the application scheduled the action, if this is a claimed occurrence.
+    pub(crate) fn get_claimed_key(&self) -> Option<&str> {
+        if let Self::ClaimedAction(action) = self { action.key.as_deref() } else { None }
+    }
+
     /// Returns the occurrence of an action, if only its handler is left to run.
     pub(crate) fn get_answered_action(&self) -> Option<&ClaimedAction> {
         if let Self::ClaimedAction(action) = self { action.response.as_ref().and(Some(action)) } else { None }

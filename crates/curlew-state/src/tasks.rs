@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TASK_RETRY_DELAY_MS};
 use curlew_types::{CallError, Catalog, CronSchedule, Payload, RetryPolicy, Seq, TaskId};
 use serde::{Deserialize, Serialize};
@@ -39,13 +40,22 @@ pub enum TaskKeyOf<S> {
     },
     /// The one task of a declaration with `cron`, which deploys schedule.
     Declared(TaskId),
+    /// A claimed occurrence of an action that was scheduled with a key. It needs cluster version 2.
+    Started {
+        /// The application's key. It is the first field, so that a prefix finds its occurrences.
+        key: S,
+        /// The record that claimed it.
+        seq: Seq,
+        /// The index among that record's task changes.
+        index: u32,
+    },
 }
 
 impl TaskKey {
     /// Returns the application's key.
     pub fn as_str(&self) -> Option<&str> {
         match self {
-            Self::Named(key) => Some(key),
+            Self::Named(key) | Self::Started { key, .. } => Some(key),
             Self::Unkeyed { .. } | Self::Declared(_) => None,
         }
     }
@@ -55,6 +65,7 @@ impl TaskKey {
         match self {
             Self::Named(key) => format!("key:{key}"),
             Self::Unkeyed { seq, index } => format!("seq:{seq}.{index}"),
+            Self::Started { key, seq, index } => format!("seq:{seq}.{index}:{key}"),
             Self::Declared(handler) => format!("cron:{}", handler.0),
         }
     }
@@ -65,7 +76,14 @@ impl TaskKey {
             ("key", key) if key.len() <= MAX_IDENTIFIER_BYTES => Some(Self::Named(key.into())),
             ("seq", position) => {
                 let (seq, index) = position.split_once('.')?;
-                Some(Self::Unkeyed { seq: Seq(seq.parse().ok()?), index: index.parse().ok()? })
+                let seq = Seq(seq.parse().ok()?);
+                match index.split_once(':') {
+                    None => Some(Self::Unkeyed { seq, index: index.parse().ok()? }),
+                    Some((_, key)) if key.len() > MAX_IDENTIFIER_BYTES => None,
+                    Some((index, key)) => {
+                        Some(Self::Started { key: key.into(), seq, index: index.parse().ok()? })
+                    }
+                }
             }
             ("cron", handler) => Some(Self::Declared(TaskId(handler.parse().ok()?))),
             _ => None,
@@ -161,8 +179,7 @@ impl crate::Version {
     /// Counts the stored tasks, without reading them.
     pub fn get_task_backlog(&self) -> TaskBacklog {
         let pending = self.store().get_tree(TASKS_BY_TIME_TREE);
-        let first =
-            pending.range(curlew_btree::KeyRange::starting_at(&[]), curlew_btree::Direction::Ascending);
+        let first = pending.range(KeyRange::starting_at(&[]), Direction::Ascending);
         TaskBacklog {
             pending_count: pending.len(),
             failed_count: self.store().get_tree(TASKS_TREE).len() - pending.len(),
@@ -172,6 +189,11 @@ impl crate::Version {
 }
 
 impl Task {
+    /// Returns whether it recurs, and waits for its next occurrence after every attempt at the previous one failed.
+    pub(crate) fn has_failed_occurrence(&self) -> bool {
+        self.last_error.is_some() && self.attempt == 1 && self.run_at_ms == Some(self.due_ms)
+    }
+
     /// Returns the task at its first occurrence after `time_ms`, if it recurs. Occurrences that were
     /// missed by then coalesce into the one that has just run.
     pub(crate) fn advance_occurrence(self, time_ms: u64) -> Option<Self> {
@@ -223,6 +245,24 @@ impl Task {
 
 pub(crate) fn read_task(store: &impl ReadStore, key: &TaskKey) -> Option<Task> {
     store.get(TASKS_TREE, &encode_value(key)).map(decode_value)
+}
+
+/// Returns up to `max_count` claimed occurrences of the actions that were scheduled with `key`.
+pub(crate) fn list_started_actions(
+    store: &impl ReadStore,
+    key: &str,
+    max_count: usize,
+) -> Vec<(TaskKey, Task)> {
+    let encode_key = |seq| encode_value(&TaskKeyOf::Started { key, seq: Seq(seq), index: 0 });
+    // The encodings of 0 and `u64::MAX` sort before and after those of all other numbers.
+    let (start, end) = (encode_key(0), [&encode_key(u64::MAX)[..], &[0xff]].concat());
+    let mut cursor = store.range(TASKS_TREE, KeyRange::between(&start, &end), Direction::Ascending);
+    let mut tasks = Vec::new();
+    while let Some((key, task)) = cursor.get_entry().filter(|_| tasks.len() < max_count) {
+        tasks.push((decode_value(key), decode_value(task)));
+        cursor.advance();
+    }
+    tasks
 }
 
 /// Reads the task that a key of `TASKS_BY_TIME_TREE` ends with.

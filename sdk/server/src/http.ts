@@ -43,7 +43,7 @@ export interface ActionResponse extends IncomingMessage {
   readonly status: number;
   /** Why `status` is 0, or else `null`. */
   readonly error: string | null;
-  /** Whether some attempt went unanswered, and may have taken effect. */
+  /** Whether some attempt may have taken effect without saying so, as after a timeout or a 504. */
   readonly isUncertain: boolean;
 }
 

@@ -14,7 +14,7 @@ use curlew_types::{ActionLimits, TaskId};
 
 /// The attempts that are claimed and whose request is not built yet. It bounds one claim's record too.
 const MAX_UNBUILT_ATTEMPTS: usize = 256;
-/// No attempt is claimed while the requests in flight have this size.
+/// The size of the requests in flight, of which each origin gets a share.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
 const MAX_RUNNING_PROBES: usize = 64;
 /// The occurrences that wait for a full origin. Each takes about 60 bytes. Past it, they delay the others.
@@ -31,6 +31,7 @@ pub(super) struct Slot {
 #[derive(Default)]
 struct Origin {
     slot_count: usize,
+    request_bytes: usize,
     waiting: VecDeque<QueueKey>,
 }
 
@@ -43,7 +44,8 @@ pub(super) struct ActionQueue {
     origins: BTreeMap<Arc<str>, Origin>,
     slot_count: usize,
     unbuilt_count: usize,
-    request_bytes: usize,
+    /// The size of the largest request so far, which is assumed for each that is not built yet.
+    max_request_bytes: usize,
     probe_count: usize,
 }
 
@@ -79,7 +81,10 @@ impl ActionQueue {
         response_count: usize,
     ) -> (Vec<Slot>, Vec<QueueKey>) {
         let max_slot_count = compute_share(response_count);
-        let free_count = match self.request_bytes {
+        // The first claims precede any known size, and can pass an origin's share. That costs the others nothing.
+        let clamp_bytes = |origin_bytes: usize| origin_bytes.min(compute_share(MAX_REQUEST_BYTES));
+        let used_bytes: usize = self.origins.values().map(|origin| clamp_bytes(origin.request_bytes)).sum();
+        let free_count = match used_bytes {
             ..MAX_REQUEST_BYTES => {
                 limits.get_concurrency().min(max_slot_count).saturating_sub(self.slot_count)
             }
@@ -91,22 +96,29 @@ impl ActionQueue {
             self.slot_count - self.origins.values().map(|origin| origin.slot_count).sum::<usize>();
         let unused_count = max_slot_count.saturating_sub(self.slot_count);
         // Like an action, an origin gets a share of what the others leave.
-        let count_origin_slots = |origin_count: usize, selected_count: usize| {
+        let count_origin_slots = |origin_count: usize, origin_bytes: usize, selected_count: usize| {
             let held_count = origin_count + unknown_count;
             let share = compute_share(unused_count - selected_count + held_count);
-            limits.get_concurrency_per_origin().min(share).saturating_sub(held_count)
+            let share_bytes =
+                compute_share((MAX_REQUEST_BYTES + clamp_bytes(origin_bytes)).saturating_sub(used_bytes));
+            let request_count =
+                share_bytes.saturating_sub(origin_bytes).div_ceil(self.max_request_bytes.max(1));
+            (limits.get_concurrency_per_origin().min(share).saturating_sub(held_count))
+                .min(request_count.saturating_sub(self.unbuilt_count + selected_count))
         };
-        let (mut slots, mut fullest_count, mut waiting_count) = (Vec::new(), 0, 0);
+        let (mut slots, mut fullest_count, mut fullest_bytes, mut waiting_count) = (Vec::new(), 0, 0, 0);
         for (name, origin) in &mut self.origins {
-            let count = count_origin_slots(origin.slot_count, slots.len()).min(free_count - slots.len());
+            let count = count_origin_slots(origin.slot_count, origin.request_bytes, slots.len())
+                .min(free_count - slots.len());
             for key in origin.waiting.drain(..count.min(origin.waiting.len())) {
                 origin.slot_count += 1;
                 slots.push(Slot { key, origin: Some(Arc::clone(name)), request_bytes: None });
             }
             fullest_count = fullest_count.max(origin.slot_count);
+            fullest_bytes = fullest_bytes.max(origin.request_bytes);
             waiting_count += origin.waiting.len();
         }
-        let safe_count = count_origin_slots(fullest_count, slots.len());
+        let safe_count = count_origin_slots(fullest_count, fullest_bytes, slots.len());
         let keys = self.take_keys(version, action, safe_count.min(free_count - slots.len()));
         slots.extend(keys.into_iter().map(|key| Slot { key, origin: None, request_bytes: None }));
         let needs_probes = slots.len() < free_count && waiting_count < MAX_WAITING_OCCURRENCES;
@@ -149,10 +161,11 @@ impl ActionQueue {
         slot
     }
 
+    /// Moves `slot`, which has no request of this node, to `origin`.
     pub fn set_origin(&mut self, slot: &mut Slot, origin: &str) {
         let origin = Arc::<str>::from(origin);
         self.origins.entry(Arc::clone(&origin)).or_default().slot_count += 1;
-        self.leave_origin(slot.origin.replace(origin));
+        self.leave_origin(slot.origin.replace(origin), 0);
     }
 
     /// Notes the request that was built for `slot`.
@@ -160,25 +173,25 @@ impl ActionQueue {
         self.set_origin(slot, origin);
         slot.request_bytes = Some(size_bytes);
         self.unbuilt_count -= 1;
-        self.request_bytes += size_bytes;
+        self.origins.get_mut(origin).expect("the origin has the slot").request_bytes += size_bytes;
+        self.max_request_bytes = self.max_request_bytes.max(size_bytes);
     }
 
     /// Frees `slot`. If its claim did not take effect, a later selection has its occurrence again.
     pub fn release_slot(&mut self, version: &Version, Slot { key, origin, request_bytes }: Slot) {
         self.slot_count -= 1;
-        self.leave_origin(origin);
-        if let Some(size_bytes) = request_bytes {
-            self.request_bytes -= size_bytes;
-        } else {
+        self.leave_origin(origin, request_bytes.unwrap_or(0));
+        if request_bytes.is_none() {
             self.unbuilt_count -= 1;
             self.returned.extend(Some(key).filter(|key| version.is_occurrence_queued(key)));
         }
     }
 
-    fn leave_origin(&mut self, name: Option<Arc<str>>) {
+    fn leave_origin(&mut self, name: Option<Arc<str>>, request_bytes: usize) {
         let Some(name) = name else { return };
         let origin = self.origins.get_mut(&name).expect("an origin with a slot is listed");
         origin.slot_count -= 1;
+        origin.request_bytes -= request_bytes;
         if origin.slot_count == 0 && origin.waiting.is_empty() {
             self.origins.remove(&name);
         }

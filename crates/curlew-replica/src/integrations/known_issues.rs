@@ -289,7 +289,6 @@ fn an_attempt_whose_claim_commits_without_a_reply_is_sent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one origin's requests take the whole byte budget of an action")]
 fn an_origin_that_holds_large_requests_leaves_bytes_to_another() {
     let (mut state, mut queue) = (TestState::from_source(ACTION_SOURCE), ActionQueue::default());
     let (action, limits) = (state.get_action_id(), ActionLimits::default());
@@ -298,7 +297,7 @@ fn an_origin_that_holds_large_requests_leaves_bytes_to_another() {
         let (slots, probes) = queue.select_occurrences(&state.get_version(), action, &limits, usize::MAX);
         assert!(
             slots.len() + probes.len() > 0,
-            "known issue: one origin's requests take the whole byte budget of an action"
+            "one origin's requests take the whole byte budget of an action"
         );
         slots.into_iter().for_each(|mut slot| queue.record_request(&mut slot, "slow", 1 << 20));
         probes.into_iter().for_each(|key| queue.finish_probe(key, Some("slow")));

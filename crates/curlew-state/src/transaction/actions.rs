@@ -2,7 +2,7 @@
 
 use curlew_types::http::ActionResponse;
 use curlew_types::internal_calls::{ClaimArguments, FinishArguments, RequestArguments};
-use curlew_types::{CallError, Payload, SystemCode, TaskId};
+use curlew_types::{CallError, ClusterVersion, Payload, SystemCode, TaskId};
 
 use super::tasks::record_task_write;
 use super::{Resource, Transaction};
@@ -70,9 +70,17 @@ pub(super) fn queue_occurrence(overlay: &mut Overlay, key: &TaskKey, mut task: T
         overlay.store.track_time_read();
         task.recurrence = create_action_recurrence(overlay, &task.recurrence, time_ms, 0);
     }
+    let (growth_bytes, is_recurring) = (
+        overlay.growth_bytes,
+        task.recurrence.get_interval_ms().is_some() || task.recurrence.get_cron().is_some(),
+    );
     let queue_key = build_queue_key(task.handler, overlay.last_seq().next());
     record_entry_write(overlay, BuiltinTable::ActionQueue, &queue_key, Some(&encode_value(key)));
     record_task_write(overlay, key.clone(), Some(Task { run_at_ms: Some(PARKED_RUN_AT_MS), ..task }));
+    // The size limit admitted the task, which only its queue's entry can remove. Each claim of a recurring one adds a copy.
+    if !is_recurring {
+        overlay.growth_bytes = growth_bytes;
+    }
 }
 
 impl Transaction<'_> {
@@ -140,11 +148,18 @@ impl Transaction<'_> {
             record_entry_write(overlay, BuiltinTable::ActionQueue, &queue_key.0, None);
             let Some(ParkedOccurrence { mut key, task, action }) = parked else { continue };
             let (id, next) = (task.handler, task.clone().advance_occurrence(time_ms));
-            // A task that no application can name, and that does not recur, is its own occurrence.
-            if next.is_some() || !matches!(key, TaskKey::Unkeyed { .. }) {
+            // A task that no application can replace, and that does not recur, is its own occurrence.
+            if next.is_some() || !matches!(key, TaskKey::Unkeyed { .. } | TaskKey::Started { .. }) {
                 copied_bytes += task.arguments.0.len();
                 record_task_write(overlay, key, next);
-                key = overlay.create_task_key(index);
+                key = match (overlay.create_task_key(index), action.key.clone()) {
+                    (TaskKey::Unkeyed { seq, index }, Some(key))
+                        if overlay.get_cluster_version() >= ClusterVersion::SECOND =>
+                    {
+                        TaskKey::Started { key, seq, index }
+                    }
+                    (key, _) => key,
+                };
                 let recurrence = Recurrence::ClaimedAction(Box::new(action));
                 record_task_write(overlay, key.clone(), Some(Task { recurrence, ..task }));
             }
@@ -172,7 +187,12 @@ impl Transaction<'_> {
         let ParkedOccurrence { key, mut task, mut action } = parked;
         let retry = self.catalog.get_task_by_id(task.handler).expect("a stored task is declared").retry;
         let overlay = self.source.get_overlay()?;
-        match action.judge_attempt(outcome, time_ms, task.attempt >= retry.max_attempts) {
+        match action.judge_attempt(
+            outcome,
+            task.last_error.as_deref(),
+            time_ms,
+            task.attempt >= retry.max_attempts,
+        ) {
             Verdict::Retry(reason, min_delay_ms) => {
                 task =
                     task.record_failure(&CallError::system(SystemCode::Unavailable, reason), time_ms, retry);

@@ -20,7 +20,7 @@ use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::outcomes::get_last_call_number;
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
-use crate::tasks::read_task;
+use crate::tasks::{list_started_actions, read_task};
 use crate::{Effect, Recurrence, Task, TaskKey};
 
 /// The size at which a page takes no further task or row.
@@ -85,7 +85,9 @@ impl Transaction<'_> {
             PAUSE_PROCEDURE => self.set_paused(decode_arguments(arguments)?, true),
             RESUME_PROCEDURE => self.set_paused(decode_arguments(arguments)?, false),
             RETRY_TASK_PROCEDURE => {
-                let (key, task) = self.find_task(arguments)?;
+                let is_retryable =
+                    |task: &Task| task.run_at_ms.is_none() || (task.attempt > 1 && !task.is_parked());
+                let (key, task) = self.find_task(arguments, is_retryable)?;
                 if task.run_at_ms.is_some() && task.attempt == 1 {
                     let message = "no attempt at the task's current occurrence has failed";
                     return Err(CallError::system(SystemCode::FailedPrecondition, message));
@@ -99,7 +101,9 @@ impl Transaction<'_> {
                 Ok(Payload::NULL)
             }
             CANCEL_TASK_PROCEDURE => {
-                let (key, task) = self.find_task(arguments)?;
+                let is_cancellable =
+                    |task: &Task| task.run_at_ms.is_none() || task.recurrence.get_claimed_key().is_none();
+                let (key, task) = self.find_task(arguments, is_cancellable)?;
                 if self.is_started_action(&key, &task) {
                     let message = "the action has started, so its handler must run";
                     return Err(CallError::system(SystemCode::FailedPrecondition, message));
@@ -142,10 +146,20 @@ impl Transaction<'_> {
         self.schedule_task(task.id, &args.0, &ScheduleOptions::default()).map(|()| Payload::NULL)
     }
 
-    fn find_task(&self, arguments: &Payload) -> Result<(TaskKey, Task), CallError> {
+    /// A key also names the started actions that were scheduled with it. Of several tasks, the first eligible one is chosen.
+    fn find_task(
+        &self,
+        arguments: &Payload,
+        is_eligible: impl Fn(&Task) -> bool,
+    ) -> Result<(TaskKey, Task), CallError> {
         let TaskArguments { id, fingerprint } = decode_arguments(arguments)?;
-        let found =
-            TaskKey::from_id(&id).and_then(|key| read_task(&self.source, &key).map(|task| (key, task)));
+        let key = TaskKey::from_id(&id);
+        let mut tasks =
+            Vec::from_iter(key.clone().and_then(|key| read_task(&self.source, &key).map(|task| (key, task))));
+        if let (Some(TaskKey::Named(key)), None) = (key, &fingerprint) {
+            tasks.extend(list_started_actions(&self.source, &key, MAX_TASKS_PER_PAGE));
+        }
+        let found = tasks.into_iter().min_by_key(|(_, task)| !is_eligible(task));
         let message = match found {
             Some(found) if fingerprint.is_none_or(|expected| expected == compute_fingerprint(&found.1)) => {
                 return Ok(found);
@@ -157,7 +171,7 @@ impl Transaction<'_> {
     }
 
     fn list_tasks(&self, arguments: &ListTasksArguments) -> Result<TaskPage, CallError> {
-        let ListTasksArguments { state, name, key_prefix, after, limit } = arguments;
+        let ListTasksArguments { state, name, key_prefix, after, limit, include_recurring } = arguments;
         let start = after.as_ref().map_or(Some(Key::new()), |after| parse_page_cursor(*state, after));
         let start = start.ok_or_else(|| create_arguments_error("args.after is not the next of a page"))?;
         let limit = limit.map_or(MAX_TASKS_PER_PAGE, |limit| (limit as usize).clamp(1, MAX_TASKS_PER_PAGE));
@@ -172,11 +186,13 @@ impl Transaction<'_> {
             });
             let task = read_task(&self.source, &key).expect("each time index entry has its task");
             let run_at_ms = task.run_at_ms.unwrap_or(0);
+            let is_included = *include_recurring == Some(true) && task.has_failed_occurrence();
             let summary = self.summarize_task(&key, task)?;
             cursor.advance();
             read_count += 1;
-            let has_prefix = |prefix: &String| key.as_str().is_some_and(|key| key.starts_with(prefix));
-            if summary.state == *state
+            let has_prefix =
+                |prefix: &String| summary.key.as_ref().is_some_and(|key| key.starts_with(prefix));
+            if (summary.state == *state || is_included)
                 && name.as_ref().is_none_or(|name| **name == *summary.name)
                 && key_prefix.as_ref().is_none_or(has_prefix)
             {
@@ -217,7 +233,7 @@ impl Transaction<'_> {
         Ok(TaskSummary {
             id: key.to_id(),
             fingerprint: compute_fingerprint(&task),
-            key: key.as_str().map(String::from),
+            key: key.as_str().or(task.recurrence.get_claimed_key()).map(String::from),
             name: schema.name.clone(),
             state: if task.run_at_ms.is_some() { TaskState::Pending } else { TaskState::Failed },
             args: if arguments.0.len() <= MAX_LISTED_ARGUMENT_BYTES {

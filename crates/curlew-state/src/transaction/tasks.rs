@@ -9,7 +9,7 @@ use super::{Buffers, Resource, Transaction, convert_type_error, create_invalid_v
 use crate::batch::ApplyRules;
 use crate::encoding::{Value, decode_value, encode_value};
 use crate::store::{ReadStore, TASKS_TREE};
-use crate::tasks::{TaskKeyOf, TaskOf, read_task, write_encoded_task};
+use crate::tasks::{TaskKeyOf, TaskOf, list_started_actions, read_task, write_encoded_task};
 use crate::{Overlay, Recurrence, Task, TaskKey, TaskOccurrence};
 
 /// When a task runs. Without `at_ms` and `delay_ms`, it first runs after `every_ms`, or else at once.
@@ -178,14 +178,22 @@ impl Transaction<'_> {
     }
 
     /// Returns the pending or failed task with `key`. It counts as reading one row. A running task
-    /// finds its next occurrence under its own key, if it has one.
+    /// finds its next occurrence under its own key, if it has one. Without a task, it returns a started action with that key.
     pub fn get_task(&mut self, key: &str) -> Result<Option<Task>, CallError> {
-        let key = encode_key(key)?;
+        let task_key = encode_key(key)?;
         self.usage.charge(Resource::RowsRead, 1)?;
+        let find_started_action = || {
+            self.catalog
+                .has_integrations()
+                .then(|| list_started_actions(&self.source, key, 1))?
+                .pop()
+                .map(|(_, task)| task)
+        };
         Ok(self
             .source
-            .get(TASKS_TREE, &key)
+            .get(TASKS_TREE, &task_key)
             .map(decode_value::<Task>)
+            .or_else(find_started_action)
             .map(|task| Task { arguments: self.catalog.restore_names(task.arguments), ..task }))
     }
 }

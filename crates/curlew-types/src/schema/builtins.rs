@@ -87,6 +87,9 @@ pub struct ListTasksArguments {
     pub after: Option<String>,
     /// The most tasks in the page.
     pub limit: Option<u64>,
+    /// Whether the failed tasks include the pending ones whose previous occurrence used all its attempts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub include_recurring: Option<bool>,
 }
 
 /// A page of tasks. It may be short or empty even if another follows.
@@ -102,7 +105,8 @@ pub struct TaskPage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct TaskSummary {
-    /// `key:KEY`, or for a task without a key `seq:SEQ.INDEX` or `cron:NUMBER`.
+    /// `key:KEY`, or for a task without a key `seq:SEQ.INDEX` or `cron:NUMBER`. A started action with a key has
+    /// `seq:SEQ.INDEX:KEY`.
     pub id: String,
     /// Differs for another task that is scheduled under the same key.
     pub fingerprint: String,
@@ -117,7 +121,7 @@ pub struct TaskSummary {
     pub args: Payload,
     /// When the current occurrence is or was due.
     pub due_ms: u64,
-    /// When the next attempt runs.
+    /// When the next attempt runs, or `None` if the task has failed, or is an action that is queued or in flight.
     pub run_at_ms: Option<u64>,
     /// The number of the next attempt, or of the last one of a failed task.
     pub attempt: u32,
@@ -188,6 +192,7 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         create_optional("keyPrefix", Type::String),
         create_optional("after", Type::String),
         create_optional("limit", Type::Int),
+        create_optional("includeRecurring", Type::Bool),
     ];
     let read_fields = vec![
         Field::new("table", Type::String),

@@ -99,7 +99,7 @@ pub struct ActionResponse {
     pub body: Bytes,
     /// Why `status` is 0.
     pub error: Option<String>,
-    /// Whether some attempt went unanswered, and may have taken effect.
+    /// Whether some attempt may have taken effect without saying so.
     pub is_uncertain: bool,
 }
 

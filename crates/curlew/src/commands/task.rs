@@ -124,7 +124,8 @@ async fn fetch_tasks(
     let states = [(TaskState::Failed, options.pending), (TaskState::Pending, options.failed)];
     for (state, _) in states.into_iter().filter(|(_, is_excluded)| !is_excluded) {
         let (name, key_prefix) = (options.name.clone(), options.key_prefix.clone());
-        let mut arguments = ListTasksArguments { state, name, key_prefix, after: None, limit: None };
+        let mut arguments =
+            ListTasksArguments { state, name, key_prefix, after: None, limit: None, include_recurring: None };
         while tasks.len() < max_count {
             arguments.limit = u32::try_from(max_count - tasks.len()).ok().map(u64::from);
             let page: TaskPage = call_builtin(client, LIST_TASKS_PROCEDURE, &arguments).await?;
@@ -138,7 +139,8 @@ async fn fetch_tasks(
 
 fn format_row(task: &TaskSummary, is_paused: bool) -> [String; 6] {
     let next_attempt = match task.run_at_ms {
-        None => "failed".into(),
+        None if task.state == TaskState::Failed => "failed".into(),
+        None => "in progress".into(),
         Some(time_ms) if time_ms > MAX_FORMATTED_TIME_MS => format!("{time_ms} ms"),
         Some(time_ms) => {
             humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(time_ms)).to_string()

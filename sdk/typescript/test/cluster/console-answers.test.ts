@@ -514,7 +514,7 @@ test("Retry says that it only scheduled an attempt", async () => {
   expect(text).toContain("scheduled");
 });
 
-test("known issue: a recurring task that has used all its attempts is listed as failed", async () => {
+test("a recurring task that has used all its attempts is listed as failed", async () => {
   const { page, callProcedure } = await openView("Tasks");
   await callProcedure("scheduleRecurringFailure");
   await expect
@@ -522,8 +522,7 @@ test("known issue: a recurring task that has used all its attempts is listed as 
     .toContain("failed at");
   await page.getByLabel("State").selectOption("failed");
   await pollTexts(page, ".pager span").toEqual([expect.stringMatching(/^Page 1,/)]);
-  const rowCount = await page.locator("tbody tr").count();
-  expectKnownIssue(() => expect(rowCount).toBe(1));
+  await pollTexts(page, "tbody tr").toEqual([expect.stringContaining("failed at")]);
 });
 
 test("a refused address leaves the events of the previous tail", async () => {

@@ -1,5 +1,7 @@
 //! Actions against an origin on loopback.
 
+use curlew_gateway::token::read_unix_time_ms;
+
 use super::*;
 use crate::backups::{create_bulk_command, take_backup};
 use crate::deploys::deploy_source;
@@ -357,14 +359,14 @@ fn a_queue_that_is_past_a_lowered_limit_and_its_reserve_drains() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a due action is not queued while the data is past its limit")]
 fn a_due_action_starts_while_the_data_is_past_its_limit() {
     let origin = Origin::start();
     let (cluster, _) = schedule_past_lowered_limit(&origin, true);
     run_command(&cluster, &["resume", "push"]);
-    // The leader tries a blocked task again every second.
-    let has_request = (0..10).any(|_| origin.poll_request().is_some());
-    assert!(has_request, "known issue: a due action is not queued while the data is past its limit");
+    // Each retry is queued again.
+    origin.take_request().respond(503, "");
+    (0..LARGE_PUSH_COUNT).for_each(|_| drop(origin.take_request().respond(200, "")));
+    wait_until("the queue has drained", || read_state_bytes(&cluster, "data") < 1e5);
 }
 
 #[test]
@@ -381,4 +383,118 @@ fn origins_that_hang_leave_reserved_responses_to_another() {
         admin.call("schedule", json!({ "url": origin.url, "count": 5, "size": 0 }));
         (0..5).for_each(|_| drop(origin.take_request().respond(200, "")));
     }
+}
+
+#[test]
+fn an_outcome_is_not_certain_after_a_gateway_timeout() {
+    let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
+    let cases: [(&[u16], bool); 8] = [
+        (&[504, 409, 200], true),
+        (&[502, 409, 409], true),
+        (&[500, 402], true),
+        (&[429, 429, 524], true),
+        (&[503, 409, 409], true),
+        (&[429, 409], false),
+        (&[503, 402], false),
+        (&[501, 408, 503], false),
+    ];
+    for (statuses, is_uncertain) in cases {
+        let topic = format!("{statuses:?}");
+        admin.call("schedule", create_arguments(&origin, &topic, json!({})));
+        statuses.iter().for_each(|status| drop(origin.take_request().respond(*status, "")));
+        let note = wait_for_notes(&admin, &topic, 1);
+        assert_eq!(
+            (&note["status"], &note["isUncertain"]),
+            (&json!(statuses.last()), &json!(is_uncertain)),
+            "{topic}"
+        );
+    }
+}
+
+#[test]
+fn a_retry_waits_for_a_decimal_retry_after() {
+    let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
+    admin.call("schedule", json!({ "topic": "a", "url": origin.url }));
+    let (request, start_ms) = (origin.take_request(), read_unix_time_ms());
+    request.respond_with_headers(429, "retry-after: 200.0\r\n", "");
+    let mut task = Value::Null;
+    wait_until("the first attempt has ended", || {
+        task = admin.call("$listTasks", json!({ "state": "pending" }))["tasks"][0].take();
+        task["attempt"] == 2
+    });
+    assert!(task["runAtMs"].as_u64() > Some(start_ms + 150_000), "a decimal Retry-After is ignored: {task}");
+}
+
+/// Returns the output of `curlew task list` with `flags`, while the action with the key `charge:7` is in flight.
+fn list_started_action(flags: &[&str]) -> String {
+    let ((cluster, admin), origin) = (start_application(1, &[]), Origin::start());
+    admin.call("schedule", json!({ "topic": "a", "url": origin.url, "options": { "key": "charge:7" } }));
+    let _request = origin.take_request();
+    run_command(&cluster, &[&["task", "list"], flags].concat())
+}
+
+#[test]
+fn an_action_in_flight_is_not_listed_as_failed() {
+    let output = list_started_action(&[]);
+    assert_contains(&output, "send");
+    assert!(!output.contains("failed"), "an action in flight is listed as failed: {output}");
+}
+
+#[test]
+fn a_started_action_is_listed_under_its_key() {
+    let output = list_started_action(&["--key-prefix=charge:"]);
+    assert!(output.contains("charge:7"), "a started action is listed without its key: {output}");
+}
+
+/// `charge` has a handler that throws until `repair` has run.
+const KEYED_SOURCE: &str = r#"
+import { action } from "@curlew/server";
+export const repairs = table({ id: t.serial() }, { primaryKey: "id" });
+export const charge = action({
+  args: { url: t.string() }, timeoutMs: 600_000, retry: { maxAttempts: 2, backoffMs: 500 },
+  request: (_, { url }) => ({ url, body: "body" }),
+  handler(ctx) { if (ctx.db.count(repairs) === 0) throw new Error("broken"); },
+});
+export const repair = mutation({ handler(ctx) { ctx.db.insert(repairs, {}); } });
+export const schedule = mutation({ args: { url: t.string(), key: t.string() },
+  handler: (ctx, { url, key }) => ctx.tasks.schedule(charge, { url }, { key }) });
+export const getState = query({ args: { key: t.string() }, handler: (ctx, { key }) => ctx.tasks.get(key)?.failed ?? "absent" });
+"#;
+
+#[test]
+fn a_key_names_its_action_until_the_handler_has_committed() {
+    const TASK_KEY: &str = "charge:7.1";
+    let (mut cluster, origin) = (prepare_cluster(1, "", &[]), Origin::start());
+    cluster.start_all().unwrap();
+    deploy_source(&cluster, KEYED_SOURCE, &[]).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    let get_state = |key: &str| admin.call("getState", json!({ "key": key }));
+    let list_tasks = |state: &str| {
+        admin.call("$listTasks", json!({ "state": state, "keyPrefix": "charge:" }))["tasks"].take()
+    };
+    admin.call("schedule", json!({ "url": origin.url, "key": TASK_KEY }));
+    let request = origin.take_request();
+    assert_eq!(
+        [TASK_KEY, "charge:7", "charge:7.2"].map(get_state),
+        [json!(false), json!("absent"), json!("absent")]
+    );
+    let error = cluster.run_admin_command(["task", "cancel", TASK_KEY]).unwrap_err();
+    assert_contains(error.to_string(), "the action has started");
+
+    request.respond_with_headers(503, "retry-after: 3600\r\n", "");
+    wait_until("the action waits for its retry", || list_tasks("pending")[0]["attempt"] == 2);
+    assert_eq!(get_state(TASK_KEY), false);
+    run_command(&cluster, &["task", "retry", TASK_KEY]);
+    origin.take_request().respond(200, "");
+    wait_until("the handler has failed for good", || get_state(TASK_KEY) == true);
+    assert_eq!(list_tasks("failed")[0]["key"], TASK_KEY);
+
+    // The key now has a second occurrence, which is not the one to retry.
+    admin.call("schedule", json!({ "url": origin.url, "key": TASK_KEY }));
+    let request = origin.take_request();
+    admin.call("repair", json!({}));
+    run_command(&cluster, &["task", "retry", TASK_KEY]);
+    assert_eq!(list_tasks("failed"), json!([]));
+    request.respond(200, "");
+    wait_until("both handlers have committed", || get_state(TASK_KEY) == "absent");
 }

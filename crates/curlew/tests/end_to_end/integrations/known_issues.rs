@@ -3,71 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use curlew_gateway::token::read_unix_time_ms;
-
 use super::*;
 use crate::backups::{create_bulk_command, start_uninitialized_cluster, take_backup};
 use crate::deploys::deploy_source;
-
-#[test]
-#[should_panic(expected = "known issue: a 409 after a proxy's 504 is final and certain")]
-fn an_outcome_is_not_certain_after_a_gateway_timeout() {
-    let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
-    admin.call("schedule", json!({ "topic": "a", "url": origin.url }));
-    for status in [504, 409] {
-        origin.take_request().respond(status, "");
-    }
-    wait_until("the handler has run", || {
-        origin.poll_request().map(|request| request.respond(200, ""));
-        !list_notes(&admin, "a").is_empty()
-    });
-    let note = wait_for_notes(&admin, "a", 1);
-    assert!(
-        note["status"] == 200 || note["isUncertain"] == true,
-        "known issue: a 409 after a proxy's 504 is final and certain: {note}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a decimal Retry-After is ignored")]
-fn a_retry_waits_for_a_decimal_retry_after() {
-    let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
-    admin.call("schedule", json!({ "topic": "a", "url": origin.url }));
-    let (request, start_ms) = (origin.take_request(), read_unix_time_ms());
-    request.respond_with_headers(429, "retry-after: 200.0\r\n", "");
-    let mut task = Value::Null;
-    wait_until("the first attempt has ended", || {
-        task = admin.call("$listTasks", json!({ "state": "pending" }))["tasks"][0].take();
-        task["attempt"] == 2
-    });
-    assert!(
-        task["runAtMs"].as_u64() > Some(start_ms + 150_000),
-        "known issue: a decimal Retry-After is ignored: {task}"
-    );
-}
-
-/// Returns the output of `curlew task list` with `flags`, while the action with the key `charge:7` is in flight.
-fn list_started_action(flags: &[&str]) -> String {
-    let ((cluster, admin), origin) = (start_application(1, &[]), Origin::start());
-    admin.call("schedule", json!({ "topic": "a", "url": origin.url, "options": { "key": "charge:7" } }));
-    let _request = origin.take_request();
-    run_command(&cluster, &[&["task", "list"], flags].concat())
-}
-
-#[test]
-#[should_panic(expected = "known issue: an action in flight is listed as failed")]
-fn an_action_in_flight_is_not_listed_as_failed() {
-    let output = list_started_action(&[]);
-    assert_contains(&output, "send");
-    assert!(!output.contains("failed"), "known issue: an action in flight is listed as failed: {output}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a started action is listed without its key")]
-fn a_started_action_is_listed_under_its_key() {
-    let output = list_started_action(&["--key-prefix=charge:"]);
-    assert!(output.contains("charge:7"), "known issue: a started action is listed without its key: {output}");
-}
 
 #[test]
 #[should_panic(expected = "known issue: resume after a restore ends an earlier pause")]
