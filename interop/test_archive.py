@@ -1,5 +1,6 @@
 """Continuous backup and point-in-time restore, in a directory and in a real S3 server."""
 
+import itertools
 import json
 import random
 import secrets
@@ -365,7 +366,8 @@ def test_a_restore_reuses_no_serial_key_of_another_timeline(ledger: Ledger, tmp_
     for new_timeline, restored_timeline in enumerate((1, 2, 1), start=3):
         restore_timeline(restored_timeline)
         add_note(new_timeline)
-    assert [key >> 32 for key in keys] == [0, 1, 2, 3, 4]
+    assert [key >> 32 for key in keys[:2]] == [0, 1]
+    assert all(later >> 32 > earlier >> 32 for earlier, later in itertools.pairwise(keys))
 
 
 def test_retain_removes_old_points_and_keeps_the_whole_window(ledger: Ledger, target: str) -> None:

@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, choose_loopback_host, run_nodes, wait_until
+from known_issues import check_known_issue, mark_known_issue
 from test_archive import Ledger, create_cluster, export_items, list_timelines, parse_items, run_offline
-from test_archive_faults import run_follower, run_ledger
+from test_archive_faults import restart_node, run_follower, run_ledger
 
 
 def recover_first_node(cluster: Cluster) -> None:
@@ -102,28 +103,29 @@ def test_the_backup_waits_for_a_stopped_node_that_the_lost_members_have_removed(
     assert export_items(target) == expected_items != {}
 
 
-class KnownIssueError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: nodes send no retired epoch's log")
-def test_the_records_before_a_recovery_are_archived_after_it(tmp_path: Path) -> None:
+@pytest.mark.parametrize("should_follow", [True, False])
+def test_the_records_before_a_recovery_are_archived_after_it(tmp_path: Path, should_follow: bool) -> None:
     target = str(tmp_path / "archive")
     with run_ledger(tmp_path, 3) as ledger:
         cluster = ledger.cluster
         cluster.run_command("backup", target, "--retain=1d")
-        seq = ledger.put_item()
-        ledger.put_item()
+        seqs = [ledger.put_item() for _ in range(2)]
         # The read barrier of n0 waits for both records.
         export_live_items(cluster)
         for index in (1, 2):
             cluster.stop_node(index, signal.SIGKILL)
         recover_first_node(cluster)
-        cluster.run_command("backup", target)
-    result = run_offline("export", "items", f"--from-backup={target}", f"--until={seq}")
-    if "does not cover" in result.stderr:
-        raise KnownIssueError(result.stderr)
-    assert parse_items(result.stdout) == ledger.compute_items(seq)
+        cluster.urls = cluster.urls[:1]
+        ledger.put_item()
+        if should_follow:
+            with run_follower(cluster, tmp_path / "archive") as follower:
+                follower.wait_for_text("timeline 1 now reaches")
+                follower.wait_for_text("timeline 2 has a new base")
+        else:
+            cluster.run_command("backup", target)
+    assert list_timelines(target)[0]["end"]["seq"] == seqs[-1]
+    for seq in seqs:
+        assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
 
 
 def restore_beside_source(ledger: Ledger, copy: Cluster, source: Path, target: str) -> None:
@@ -146,13 +148,39 @@ def test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replac
     assert export_items(target) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: an archive knows only its own restores")
 def test_a_copy_from_a_single_backup_does_not_take_over_the_archive(tmp_path: Path) -> None:
     target = str(tmp_path / "archive")
     with run_ledger(tmp_path, 1) as ledger, run_nodes(create_cluster(tmp_path / "copy", 1)) as copy:
         ledger.cluster.run_command("backup", target, "--retain=1d")
         ledger.cluster.run_command("backup", tmp_path / "backup")
         restore_beside_source(ledger, copy, tmp_path / "backup", target)
-        if copy.try_command("backup", target).returncode == 0:
-            raise KnownIssueError("the copy has started the next timeline")
+        restart_node(copy, 0)
+        for _ in range(2):
+            result = copy.try_command("backup", target, "--retain=0s")
+            assert result.returncode == 1
         assert export_items(target) == export_live_items(ledger.cluster)
+        Path(result.stderr.split("delete ")[-1].strip()).unlink()
+        copy.run_command("backup", target)
+    assert export_items(target) == {}
+
+
+def test_a_cluster_from_a_single_backup_continues_the_archive_of_the_one_that_it_replaces(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 1) as ledger:
+        ledger.cluster.run_command("backup", tmp_path / "backup")
+        ledger.put_item()
+        ledger.cluster.run_command("backup", target, "--retain=1d")
+    with run_nodes(create_cluster(tmp_path / "restored", 1)) as cluster:
+        cluster.run_command("restore", tmp_path / "backup")
+        cluster.run_command("backup", target)
+    assert len(list_timelines(target)) == 2
+
+
+@mark_known_issue
+def test_a_copy_that_is_archived_before_its_source_does_not_take_over_the_archive(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 1) as ledger, run_nodes(create_cluster(tmp_path / "copy", 1)) as copy:
+        ledger.cluster.run_command("backup", target, "--retain=1d")
+        copy.run_command("restore", target)
+        ledger.put_item()
+        check_known_issue(copy.try_command("backup", target).returncode == 1, "the copy has started the next timeline")

@@ -285,22 +285,26 @@ def test_a_node_gets_the_records_from_a_member_and_waits_for_one_that_is_down(tm
     assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="known issue: an ended timeline is never extended")
-def test_a_member_that_returns_after_the_next_timeline_has_begun_fills_the_gap(tmp_path: Path) -> None:
-    directory = tmp_path / "archive"
+@pytest.mark.parametrize("should_follow", [True, False])
+def test_a_member_that_returns_after_the_next_timeline_has_begun_fills_the_gap(
+    tmp_path: Path, should_follow: bool
+) -> None:
+    directory, target = tmp_path / "archive", str(tmp_path / "archive")
     with run_ledger(tmp_path, 3) as ledger:
         seq = stop_only_holder(ledger, directory)
         with run_follower(ledger.cluster, directory, ledger.cluster.urls[0]) as follower:
             follower.wait_for_text("n2 has not said whether it has record")
             follower.wait_for_text("timeline 1 ends")
             follower.wait_for_text("timeline 2 has a new base")
-        ledger.cluster.start_node(2)
-        wait_until(lambda: ledger.cluster.is_ready(2), "n2 is ready")
-        ledger.cluster.run_command("backup", directory)
-    result = run_offline("export", "items", f"--from-backup={directory}", f"--until={seq}")
-    if "does not cover" in result.stderr:
-        raise LookupError(result.stderr)
-    assert parse_items(result.stdout) == ledger.compute_items(seq)
+            if should_follow:
+                ledger.cluster.start_node(2)
+                follower.wait_for_text("timeline 1 now reaches")
+        if not should_follow:
+            ledger.cluster.start_node(2)
+            wait_until(lambda: ledger.cluster.is_ready(2), "n2 is ready")
+            ledger.cluster.run_command("backup", directory)
+    for point in (seq, list_timelines(target)[1]["bases"][0]["seq"]):
+        assert export_items(target, f"--until={point}") == ledger.compute_items(point)
 
 
 def test_a_backup_of_an_older_cluster_version_gets_no_batches(tmp_path: Path) -> None:

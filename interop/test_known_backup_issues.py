@@ -6,13 +6,12 @@ import subprocess
 import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, Cluster, choose_loopback_host, create_session, run_nodes, wait_until
+from cluster import BINARY, choose_loopback_host, create_session, wait_until
 from fault_library import FaultLibrary
 from known_issues import (
     check_known_issue,
@@ -25,13 +24,9 @@ from known_issues import (
 from s3_server import BUCKET, S3Server, run_s3_server
 from test_archive import (
     Ledger,
-    create_cluster,
-    export_items,
     follow_cluster,
-    format_time,
     list_timelines,
     parse_items,
-    parse_lines,
     run_offline,
     wait_for_archive,
 )
@@ -40,124 +35,12 @@ HOUR_S = 3600
 LINK_BYTES_PER_S = 4096
 
 
-def read_time_ms() -> int:
-    return time.time_ns() // 10**6
-
-
 def count_bases(target: str) -> int:
     return sum(len(timeline["bases"]) for timeline in list_timelines(target))
 
 
 def has_record(target: str, seq: int) -> bool:
     return any(timeline["bases"] and timeline["end"]["seq"] >= seq for timeline in list_timelines(target))
-
-
-def has_time(target: str, time_ms: int) -> bool:
-    return bool(list_timelines(target)[-1]["end"]["time"] > format_time(time_ms + 1))
-
-
-def check_export(target: str, point: int | str, expected_items: dict[int, str]) -> None:
-    """A refusal is correct too, unless it is one of the command line."""
-    result = run_offline("export", "items", f"--from-backup={target}", f"--until={point}")
-    assert result.returncode in (0, 1), result.stderr
-    items = parse_items(result.stdout)
-    is_correct = result.returncode == 1 or items == expected_items
-    check_known_issue(is_correct, f"--until={point} exports {items}, expected {expected_items}")
-
-
-@contextmanager
-def restore_cluster(directory: Path, target: str, seq: int) -> Iterator[Cluster]:
-    with run_nodes(create_cluster(directory / "restored", 1)) as cluster:
-        cluster.run_command("restore", target, f"--until={seq}")
-        yield cluster
-
-
-def stall_cluster_time(ledger: Ledger, faults: FaultLibrary) -> None:
-    """Leaves two voters, one with a slow clock, and waits for the effect on the records' times if there is one."""
-    faults.set_fault("wall_offset_s", -2 * HOUR_S)
-    ledger.cluster.stop_node(2, signal.SIGKILL)
-
-    def is_stalled() -> bool:
-        start_ms = read_time_ms()
-        record = parse_lines(ledger.cluster.run_command("log", f"--from={ledger.put_item()}"))[0]
-        return bool(record["timeMs"] < start_ms - 500)
-
-    poll_condition(is_stalled, 30)
-
-
-@mark_known_issue
-def test_a_time_between_two_timelines_does_not_export_the_restored_rows(tmp_path: Path) -> None:
-    target = str(tmp_path / "archive")
-    with run_plain_ledger(tmp_path) as ledger:
-        first_seq = ledger.put_item()
-        ledger.cluster.run_command("backup", target, "--retain=1h")
-        last_seq = ledger.put_item()
-        ledger.cluster.run_command("backup", target, "--retain=1h")
-    time.sleep(0.01)
-    outage_time_ms = read_time_ms()
-    with restore_cluster(tmp_path, target, first_seq) as cluster:
-        cluster.run_command("backup", target, "--retain=1h")
-    check_export(target, format_time(outage_time_ms), ledger.compute_items(last_seq))
-
-
-@mark_known_issue
-def test_a_seq_of_the_restored_cluster_does_not_export_the_abandoned_rows(tmp_path: Path) -> None:
-    target = str(tmp_path / "archive")
-    with run_plain_ledger(tmp_path) as ledger:
-        ledger.cluster.run_command("backup", target, "--retain=1h")
-        seqs = [ledger.put_item() for _ in range(20)]
-        ledger.cluster.run_command("backup", target, "--retain=1h")
-    with restore_cluster(tmp_path, target, seqs[0]) as cluster:
-        restored_ledger = Ledger(cluster)
-        seq = restored_ledger.put_item()
-        expected_items = parse_items(cluster.run_command("export", "items"))
-        restored_ledger.put_item()
-        cluster.run_command("backup", target, "--retain=1h")
-    assert seq in seqs
-    check_export(target, seq, expected_items)
-
-
-@mark_known_issue
-def test_a_time_at_which_cluster_time_stood_still_exports_no_later_write(tmp_path: Path) -> None:
-    target = str(tmp_path / "archive")
-    with run_faulty_ledger(tmp_path, 3) as (ledger, faults), follow_cluster(ledger.cluster, target):
-        wait_for_archive(target, ledger.put_item())
-        stall_cluster_time(ledger, faults)
-        expected_items, time_ms = ledger.compute_items(ledger.put_item()), read_time_ms() + 200
-        time.sleep(0.5)
-        delete_seq = ledger.call_mutation("deleteItems")
-        ledger.cluster.start_node(2)
-        wait_for_archive(target, delete_seq)
-        wait_until(lambda: has_time(target, time_ms), "the archive has passed the time")
-    check_export(target, format_time(time_ms), expected_items)
-
-
-@mark_known_issue
-def test_a_time_exports_the_same_rows_before_and_after_a_slow_sync(tmp_path: Path) -> None:
-    target = str(tmp_path / "archive")
-    with (
-        run_faulty_ledger(tmp_path, 1) as (ledger, faults),
-        follow_cluster(ledger.cluster, target),
-        ThreadPoolExecutor() as pool,
-    ):
-
-        def compare_exports() -> None:
-            wait_for_archive(target, ledger.put_item())
-            faults.set_fault("blocked_sync_pattern", "*/wal-0*")
-            write = pool.submit(ledger.put_item)
-            wait_until(faults.has_blocked_sync, "the write waits for its sync")
-            time_ms = read_time_ms()
-            is_covered = poll_condition(lambda: has_time(target, time_ms), 5)
-            first_items = export_items(target, f"--until={format_time(time_ms)}") if is_covered else None
-            faults.clear_fault("blocked_sync_pattern")
-            wait_for_archive(target, write.result())
-            wait_until(lambda: has_time(target, time_ms), "the archive has passed the time")
-            if first_items is not None:
-                check_export(target, format_time(time_ms), first_items)
-
-        # On a busy machine, the archive may not reach the time in a round.
-        for _ in range(5):
-            compare_exports()
 
 
 @mark_known_issue
@@ -255,18 +138,6 @@ def test_a_frozen_node_delays_the_archive_by_under_four_seconds(tmp_path: Path) 
         # The backup reads from one of them.
         for index in range(3):
             freeze_node(index)
-
-
-@mark_known_issue
-def test_a_slow_clock_of_one_of_two_voters_adds_no_bases(tmp_path: Path) -> None:
-    target = str(tmp_path / "archive")
-    with run_faulty_ledger(tmp_path, 3) as (ledger, faults):
-        stall_cluster_time(ledger, faults)
-        with follow_cluster(ledger.cluster, target, "--retain=1h") as follower:
-            wait_for_archive(target, 0)
-            poll_condition(lambda: ledger.put_item() and count_bases(target) > 1, 30)
-            assert follower.poll() is None
-    check_known_issue(count_bases(target) == 1, "--retain=1h adds a second base within seconds")
 
 
 @contextmanager

@@ -1,7 +1,6 @@
 """Open bugs of serial keys after a restore, of the log's readers and retention, and of data that 0.3.0 stored."""
 
 import json
-import shutil
 import signal
 import tarfile
 from collections.abc import Iterator
@@ -19,52 +18,11 @@ from known_issues import (
     run_plain_ledger,
     wait_for_nodes,
 )
-from test_archive import create_cluster, parse_lines, run_offline
+from test_archive import parse_lines, run_offline
 
 
 def add_note(cluster: Cluster) -> str:
     return cluster.run_command("call", "addNote", '{"text": ""}').strip()
-
-
-def create_backup_copies(directory: Path) -> tuple[Path, Path]:
-    with run_plain_ledger(directory) as ledger:
-        add_note(ledger.cluster)
-        ledger.cluster.run_command("backup", directory / "backup")
-    return directory / "backup", shutil.copytree(directory / "backup", directory / "copy")
-
-
-def restore_and_add_note(directory: Path, backup: Path, *flags: str) -> str:
-    with run_nodes(create_cluster(directory, 1)) as cluster:
-        cluster.run_command("restore", backup, *flags)
-        return add_note(cluster)
-
-
-@mark_known_issue
-def test_restores_from_two_copies_of_a_backup_assign_different_serial_keys(tmp_path: Path) -> None:
-    backup, copy = create_backup_copies(tmp_path)
-    keys = [restore_and_add_note(tmp_path / "first", backup), restore_and_add_note(tmp_path / "second", copy)]
-    check_known_issue(keys[0] != keys[1], f"both restored clusters assign the key {keys[0]}")
-
-
-@mark_known_issue
-def test_a_refused_restore_does_not_count_for_serial_blocks(tmp_path: Path) -> None:
-    backup, copy = create_backup_copies(tmp_path)
-    with run_nodes(create_cluster(tmp_path / "first", 2)) as cluster:
-        cluster.stop_node(1, signal.SIGKILL)
-
-        def is_refused() -> bool:
-            result = cluster.try_command("restore", backup, "--timeout=2s")
-            assert result.returncode == 1, result.stderr
-            # On a busy machine, an attempt can time out before its last request.
-            return "n1" in result.stderr or any(backup.glob("restored-*"))
-
-        wait_until(is_refused, "the restore is refused")
-        cluster.start_node(1)
-        cluster.run_command("restore", backup)
-        first_key = add_note(cluster)
-    # The documented value is one more than the number of restores.
-    second_key = restore_and_add_note(tmp_path / "second", copy, "--serial-blocks=2")
-    check_known_issue(first_key != second_key, f"both restored clusters assign the key {first_key}")
 
 
 @mark_known_issue

@@ -15,6 +15,6 @@ Having the node name the members' URLs was rejected, because a backup behind a g
 
 **Cost.** Two new peer messages, which need cluster version 2. Before that version, or with a member down, a real gap starts its timeline 30 s later. Every member that has a forwarded page sends it.
 
-**Still open.** A member that alone has the records, and stays down for longer, leaves a hole. Extending the ended timeline when it returns was not built. `test_a_member_that_returns_after_the_next_timeline_has_begun_fills_the_gap` is expected to fail.
+A member that alone has the records, and stays down for longer, [fills the gap when it returns](records-before-recovery-not-archived.md).
 
 **Tests.** In `curlew-archive`: `a_read_error_an_outage_and_a_newer_format_are_not_damage`, `any_intact_copy_stands_in_for_a_range_file` and `an_archive_without_its_marker_is_read_and_continued`. In `interop/test_archive_faults.py`: `test_a_deleted_or_unreadable_file_gets_a_warning_and_a_new_base`, `test_a_node_gets_the_records_from_a_member_and_waits_for_one_that_is_down` and `test_a_backup_of_an_older_cluster_version_gets_no_batches`.

@@ -1,19 +1,31 @@
-# A refused restore uses a block of serial keys (open)
+# Two restores gave the same serial keys
 
-**Found by** an independent model tester of the operator's tools, on 0.4.0.
+**Found by** an independent model tester of the operator's tools, on 0.4.0. Its first form was a documented limit.
 
 ## How it showed
 
-A restore was refused and repeated. A copy of the backup was later restored with the documented `--serial-blocks 2`, and both clusters gave one key to different rows.
+- A backup and a copy of it were restored, and both clusters gave one key to different rows. So did restores of two backups, or from a read-only mount.
+- A restore was refused and repeated. A copy of the backup was later restored with the documented `--serial-blocks 2`, with the same result.
 
 ## Cause
 
-`restore` creates `restored-N` before its last request, and keeps it after a refusal. So the number of restores does not bound the number of blocks.
+A restore counted the files `restored-N` of its own target, and knew of nothing else. A refused restore left such a file too.
 
 ## Fix
 
-None has been tried. A block that derives from the time of the restore would also serve restores from copies.
+The number of keys that a restored state has skipped is at least 2,048 for each millisecond since 2026. A later restore therefore starts above every
+earlier one, and nobody counts restores. Whole blocks are added until it also passes what the target knows, so restores from one target stay 2^32 apart,
+even with a wrong clock.
 
-## Test
+A random offset was rejected. It needs no clock, but new keys could lie below lost ones, and about 64 successive restores would use up the keys. Whole
+blocks from the time were rejected, because two restores within 35 minutes would share one. Requiring `--serial-blocks` would refuse the documented restore.
 
-`test_known_history_issues.py::test_a_refused_restore_does_not_count_for_serial_blocks` is expected to fail.
+## Cost
+
+Keys have 14 digits after a restore, and not 10. The request `finish` names a number of keys, so a restore needs nodes of this release. Clusters from
+two targets are only as far apart as their restores: 2 million keys for each second. A recovery adds 35 minutes to the earlier one.
+
+## Tests
+
+`interop/test_restores.py`, `each_restore_of_one_backup_has_its_own_block_of_keys`, and those of `serial_blocks.rs`. Four tests that compare exact keys
+now pass `--serial-blocks=1`.

@@ -17,17 +17,23 @@ A restore stores its time in the archive, as `cluster-ID.time`. A restored clust
 that time, because the two clusters then ran side by side. The stored time is at least the archive's end, so a fast clock of the old cluster
 does not cause a refusal.
 
+A restore from a single backup, or from a read-only archive, could leave no such file. So the cluster now stores the time of its restore in its first
+state, and its first backup writes the file from that.
+
 ## Cost
 
 An operator who restores while the old cluster is still archived, and then moves over, must delete the file that the error names.
 
 ## Still open
 
-A copy that is restored from a single backup leaves no time in the archive, and its first backup is accepted. The cluster would have to store
-when it was restored. A copy whose backup comes before the source's next one is accepted too: the archive then holds exactly what it holds after
-the documented restore, so no rule can tell the two apart.
+A copy whose backup comes before the source's next one is accepted. Take two runs: in both, a cluster is archived, a second one is restored from the
+archive, and the second runs `curlew backup`. In one run the first cluster has been destroyed, and in the other it runs at addresses that the command
+does not have. The command reads the same files and gets the same answers in both, and the first run is the documented restore. Only a flag in that
+procedure could separate them, and it would stop every existing service that continues its archive after a restore. The source's next backup starts
+another timeline, so nothing is deleted while that comes within `--retain`.
 
 ## Tests
 
-`test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replace_it` in `interop/test_archive_epochs.py`.
-`test_a_copy_from_a_single_backup_does_not_take_over_the_archive` is expected to fail.
+In `interop/test_archive_epochs.py`: `test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replace_it`,
+`test_a_copy_from_a_single_backup_does_not_take_over_the_archive` and `test_a_cluster_from_a_single_backup_continues_the_archive_of_the_one_that_it_replaces`.
+`test_a_copy_that_is_archived_before_its_source_does_not_take_over_the_archive` is expected to fail.

@@ -13,7 +13,7 @@ fn format_cluster_path(cluster_id: u64) -> String {
     format!("cluster-{cluster_id:016x}")
 }
 
-/// The file holds the cluster time of the restore, or the archive's end at that moment if that was later.
+/// The file holds the time of the restore, or the archive's end at that moment if that is known and was later.
 fn format_restore_time_path(cluster_id: u64) -> String {
     format_cluster_path(cluster_id) + ".time"
 }
@@ -38,6 +38,14 @@ impl Store {
     pub async fn add_restored_cluster(&self, cluster_id: u64, time_ms: u64) -> Result<()> {
         let timelines = list_timelines(self).await?;
         let time_ms = timelines.iter().map(|timeline| timeline.end.time_ms).fold(time_ms, u64::max);
+        self.write_restore_time(cluster_id, time_ms).await
+    }
+
+    pub(crate) async fn has_restored_cluster(&self, cluster_id: u64) -> Result<bool> {
+        Ok(self.list_directory("").await?.contains(&format_cluster_path(cluster_id)))
+    }
+
+    async fn write_restore_time(&self, cluster_id: u64, time_ms: u64) -> Result<()> {
         self.write_file(&format_restore_time_path(cluster_id), &time_ms).await?;
         self.create_empty_file(&format_cluster_path(cluster_id)).await.map(drop)
     }
@@ -65,8 +73,7 @@ impl Store {
     /// point, and `--retain` would delete the real cluster's.
     pub async fn check_cluster(&self, head: &LogHead) -> Result<()> {
         let timelines = list_timelines(self).await?;
-        self.check_succession(&timelines, head.cluster_id).await?;
-        // A restore from a single backup or from a read-only archive leaves no file. Its cluster has the records of a
+        // A restore from a single backup or from a read-only archive has left no file. Its cluster has the records of a
         // branch with a random name. `Branch::FIRST` is no evidence, because every cluster starts in it.
         let is_related = timelines.iter().any(|timeline| {
             let branches = timeline
@@ -77,11 +84,12 @@ impl Store {
             timeline.name.cluster_id == head.cluster_id
                 || branches.filter(|branch| branch.is_random()).any(|branch| head.has_records_of(branch))
         });
-        if timelines.is_empty()
-            || is_related
-            || self.list_directory("").await?.contains(&format_cluster_path(head.cluster_id))
-        {
-            return Ok(());
+        let is_recorded = self.has_restored_cluster(head.cluster_id).await?;
+        if timelines.is_empty() || is_related || is_recorded {
+            if let Some(time_ms) = head.restored_at_ms.filter(|_| !is_recorded) {
+                self.write_restore_time(head.cluster_id, time_ms).await?;
+            }
+            return self.check_succession(&timelines, head.cluster_id).await;
         }
         Err(ArchiveError::InvalidTarget(format!(
             "{} is the archive of another cluster, and this one was not restored from it; choose a new target",

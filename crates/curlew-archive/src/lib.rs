@@ -17,6 +17,7 @@ mod sharing;
 mod store;
 #[cfg(test)]
 mod tests;
+mod time_check;
 mod timeline;
 
 pub use error::{ArchiveError, DecodeError};

@@ -57,11 +57,20 @@ pub fn plan_restore(
     };
     let mut candidates = Vec::from_iter(timelines.iter().filter(is_candidate));
     // A restored cluster has old records, but it was not the cluster at their time.
-    if let Some(Point::TimeMs(time_ms)) = until
-        && let was_running = (|timeline: &&Timeline| timeline.bases[0].copied_at_ms <= time_ms)
-        && candidates.iter().any(was_running)
+    if let (Some(Point::TimeMs(time_ms)), None) = (until, number) {
+        let was_running = |timeline: &&Timeline| timeline.start_time_ms <= time_ms;
+        if candidates.iter().any(was_running) {
+            candidates.retain(was_running);
+        } else {
+            candidates.retain(|timeline| timeline.bases[0].time_ms == time_ms);
+        }
+    }
+    // Two timelines that meet have the same record there.
+    if let [earlier, later] = candidates[..]
+        && earlier.name.cluster_id == later.name.cluster_id
+        && (earlier.end.seq, earlier.end.branch) == (later.bases[0].seq, later.bases[0].branch)
     {
-        candidates.retain(was_running);
+        candidates.remove(0);
     }
     let timeline = match (&candidates[..], until) {
         ([timeline], _) | ([.., timeline], None) => timeline,

@@ -210,6 +210,68 @@ async fn a_seq_of_two_histories_is_ambiguous_and_a_gap_is_not_covered() {
 }
 
 #[tokio::test]
+async fn a_restored_timeline_covers_no_time_before_its_first_base_was_copied() {
+    let fixture = create_one_timeline().await;
+    fixture.add_base(2, 25, 250, 1000).await;
+    fixture.set_head(2, 25, 1200).await;
+    for time_ms in [451, 999] {
+        fixture.assert_refused(create_time_point(time_ms), "does not cover").await;
+    }
+    assert_eq!(fixture.plan_point(create_time_point(1000), None).await, Ok((2, 25, vec![])));
+    assert_eq!(fixture.plan_point(create_time_point(999), Some(2)).await, Ok((2, 25, vec![])));
+    // A prune removes the times of the first timeline, and gives them to no other.
+    std::fs::remove_dir_all(fixture.get_path(&format!("timelines/{}", create_timeline_name(1)))).unwrap();
+    fixture.assert_refused(create_time_point(350), "does not cover").await;
+    assert_eq!(fixture.plan_point(create_time_point(250), None).await, Ok((2, 25, vec![])));
+}
+
+/// Checks `until_ms` in a timeline whose base has record 1 at time 10,000. Each of `logs` is the cluster time of the next
+/// record, and the time at which the store wrote its file.
+async fn check_time(logs: &[(u64, u64)], until_ms: u64) -> Result<(), String> {
+    let (fixture, timeline) = (Fixture::new().await, create_timeline_name(1));
+    let set_write_time = |path: PathBuf, time_ms| {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(time_ms);
+        std::fs::File::open(path).unwrap().set_modified(time).unwrap();
+    };
+    fixture.add_base(1, 1, 10_000, 10_000).await;
+    set_write_time(fixture.get_base_path(0).await, 10_100);
+    let mut last_record = (Seq(1), 10_000);
+    for (seq, &(time_ms, written_at_ms)) in (2..).zip(logs) {
+        fixture.add_log(1, seq, seq, time_ms).await;
+        let (log, _) = timeline.list_log_files(&fixture.store, Seq(seq)).await.unwrap()[0];
+        set_write_time(fixture.get_path(&timeline.format_log_path(&log)), written_at_ms);
+        if time_ms <= until_ms {
+            last_record = (Seq(seq), time_ms);
+        }
+    }
+    fixture.set_head(1, logs.len() as u64 + 1, 900_000).await;
+    let timelines = list_timelines(&fixture.store).await.unwrap();
+    let plan = plan_restore(&timelines, create_time_point(until_ms), None).unwrap();
+    plan.check_time(&fixture.store, last_record.0, last_record.1).await.map_err(|error| error.to_string())
+}
+
+#[tokio::test]
+async fn a_time_is_refused_only_if_the_write_times_contradict_the_records() {
+    let stalled = [(20_000, 20_400), (20_000, 50_400), (70_000, 70_400)];
+    assert!(check_time(&stalled, 30_000).await.unwrap_err().contains("stood still"));
+    let ahead = [(20_000, 20_400), (630_000, 30_400)];
+    assert!(check_time(&ahead, 40_000).await.unwrap_err().contains("was ahead"));
+    for (logs, until_ms) in [
+        (&stalled[..], 19_000),
+        (&stalled, 51_000),
+        (&ahead, 25_000),
+        // Two records of one millisecond.
+        (&[(20_000, 20_001), (20_000, 20_501)], 20_000),
+        // A backup that catches up, or a copy of the archive.
+        (&[(20_000, 800_000), (30_000, 800_000)], 25_000),
+        // The store's clock is 15 s slow.
+        (&[(40_000, 25_400), (50_000, 35_400)], 49_000),
+    ] {
+        assert_eq!(check_time(logs, until_ms).await, Ok(()), "{logs:?} until {until_ms}");
+    }
+}
+
+#[tokio::test]
 async fn pruning_keeps_every_point_from_the_cutoff_and_the_range_files_of_the_kept_bases() {
     let fixture = create_one_timeline().await;
     fixture.add_base(2, 90, 900, 900).await;
@@ -402,7 +464,15 @@ async fn only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive() {
         let mut ended_branches = EndedBranches::default();
         ended_branches.push(branch, Seq(40));
         let cursor = Cursor { branch: Some(Branch::from_random(1)), ..Cursor::end_of(Epoch(99), Seq(50)) };
-        let head = LogHead { cluster_id, cursor, ended_branches, time_ms: 0, retired_epochs: None };
+        let head = LogHead {
+            cluster_id,
+            cursor,
+            ended_branches,
+            time_ms: 0,
+            retired_epochs: None,
+            ended_epochs: Vec::new(),
+            restored_at_ms: None,
+        };
         match fixture.store.check_cluster(&head).await {
             Err(ArchiveError::InvalidTarget(_)) => false,
             result => result.map(|()| true).unwrap(),

@@ -20,6 +20,9 @@ pub struct Timeline {
     pub bases: Vec<BaseName>,
     /// The bases that the writer found not to lead to the end, because of a file of theirs or of the log.
     pub broken_bases: Vec<BaseName>,
+    /// The time from which its cluster is known to have had the state of its first base. That base's last record can be
+    /// much older, as after a restore.
+    pub start_time_ms: u64,
     /// The furthest that its head, a log file or a base reaches.
     pub end: HeadFile,
     /// Why its head file was ignored.
@@ -34,7 +37,18 @@ pub async fn list_timelines(store: &Store) -> Result<Vec<Timeline>> {
     }
     let loads =
         names.iter().filter_map(|name| TimelineName::parse(name)).map(|name| load_timeline(store, name));
-    Ok(try_join_all(loads).await?.into_iter().flatten().collect())
+    let mut timelines = Vec::from_iter(try_join_all(loads).await?.into_iter().flatten());
+    for index in 0..timelines.len() {
+        let (name, Some(&base)) = (timelines[index].name, timelines[index].bases.first()) else { continue };
+        let has_own_record = match timelines[..index].last() {
+            Some(previous) => previous.name.epoch == name.epoch && previous.end.seq <= base.seq,
+            None => name.number == 1 && !store.has_restored_cluster(name.cluster_id).await?,
+        };
+        if has_own_record {
+            timelines[index].start_time_ms = base.time_ms;
+        }
+    }
+    Ok(timelines)
 }
 
 /// Returns the bases of all `timelines`, oldest first.
@@ -54,16 +68,19 @@ async fn load_timeline(store: &Store, name: TimelineName) -> Result<Option<Timel
     let base_end = bases.last().map(|base| HeadFile {
         seq: base.seq,
         branch: base.branch,
-        time_ms: base.time_ms.max(base.copied_at_ms),
+        // A record that was committing as the copy began has an earlier time. The head allows for those.
+        time_ms: if head.is_some() { base.time_ms } else { base.time_ms.max(base.copied_at_ms) },
     });
     let logs = name.list_log_files(store, head.or(base_end).map_or(Seq(0), |end| end.seq)).await?;
     let log_end = (logs.last()).map(|(log, _)| HeadFile {
         seq: log.last_seq,
         branch: log.branch,
-        time_ms: log.last_time_ms,
+        // The next record may have the same time.
+        time_ms: log.last_time_ms.saturating_sub(1),
     });
     let end = [base_end, log_end, head].into_iter().flatten().max_by_key(|end| (end.seq, end.time_ms));
-    Ok(end.map(|end| Timeline { name, bases, broken_bases, end, head_error }))
+    let start_time_ms = bases.first().map_or(0, |base| base.time_ms.max(base.copied_at_ms));
+    Ok(end.map(|end| Timeline { name, bases, broken_bases, start_time_ms, end, head_error }))
 }
 
 impl Timeline {
@@ -90,7 +107,8 @@ impl fmt::Display for Timeline {
         let Some(first) = self.bases.first() else {
             return write!(formatter, "timeline {number}: no complete base");
         };
-        let (start_time, end_time) = (format_time(first.time_ms), format_time(end.time_ms));
+        let (start_time, end_time) =
+            (format_time(self.start_time_ms.min(end.time_ms)), format_time(end.time_ms));
         write!(formatter, "timeline {number}: seq {} to {}, {start_time} to {end_time}", first.seq, end.seq)
     }
 }

@@ -173,8 +173,18 @@ impl HttpClient {
     /// Returns a clone that never leaves the current endpoint, for requests that must reach one node.
     #[must_use]
     pub fn pin_endpoint(&self) -> Self {
-        let endpoint_index = Arc::new(self.endpoint_index.load(Ordering::Relaxed).into());
-        Self { endpoint_index, is_pinned: true, ..self.clone() }
+        Self { is_pinned: true, ..self.create_independent() }
+    }
+
+    /// Returns a clone that starts at the current endpoint, and then moves independently of this client.
+    #[must_use]
+    pub fn create_independent(&self) -> Self {
+        Self { endpoint_index: Arc::new(self.get_endpoint_index().into()), ..self.clone() }
+    }
+
+    /// Returns the endpoint at which the next request starts.
+    pub fn get_endpoint_index(&self) -> usize {
+        self.endpoint_index.load(Ordering::Relaxed)
     }
 
     /// Makes this client and its clones start their next request at endpoint `index`.
@@ -382,6 +392,8 @@ impl HttpClient {
         let (mut attempt_count, mut has_connected, mut may_have_run) = (0, false, false);
         // The last result from a node that was reached says more than a refused connection does.
         let mut last_failure = None;
+        // The first endpoint that has called the token expired. A second one confirms it.
+        let mut expired_index = None;
         let mut budget = RetryBudget::default();
         let retry_start = self.retry_start.as_deref().copied().unwrap_or_else(ClockReading::now);
         loop {
@@ -414,7 +426,12 @@ impl HttpClient {
                     if needs_clock && is_clock_corrected && Instant::now() < deadline {
                         continue;
                     }
-                    is_transient(error)
+                    // One gateway's fast clock expires even a token that was just issued.
+                    let may_have_fast_clock = self.token_issuer.is_some()
+                        && error.system_code() == Some(SystemCode::TokenExpired)
+                        && endpoint_count > 1
+                        && *expired_index.get_or_insert(index) == index;
+                    is_transient(error) || may_have_fast_clock
                 }
                 Err(_) => {
                     may_have_run |= !is_unreachable;

@@ -64,6 +64,11 @@ impl Consensus {
         status::build_status(&self.node)
     }
 
+    /// Returns the last entry of its log, which may be neither durable nor committed.
+    pub fn get_last_index(&self) -> LogIndex {
+        LogIndex(self.node.group.get_log().get_last().index)
+    }
+
     /// Returns the time at which to call [`Self::handle_timeout`]. It is at most one heartbeat away.
     pub fn poll_timeout(&self) -> Duration {
         let handover_deadline = self.node.leadership.as_ref().and_then(Leadership::get_handover_deadline);

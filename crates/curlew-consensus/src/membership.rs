@@ -190,6 +190,11 @@ impl Membership {
         parent.map_or(0, |fork| self.history.recovery_count.saturating_sub(fork.history.recovery_count))
     }
 
+    /// Returns each ancestor of this epoch with the last record that its recovery kept, if that is known.
+    pub fn list_ended_epochs(&self) -> impl Iterator<Item = (Epoch, u64)> {
+        self.forks.iter().filter_map(|fork| Some((Epoch(fork.history.epoch), fork.last_seq?)))
+    }
+
     /// Returns this epoch and the retired ones. The empty configuration has none.
     pub(crate) fn list_epochs(&self) -> impl Iterator<Item = u64> {
         self.retired_epochs.iter().copied().chain((!self.is_empty()).then_some(self.history.epoch))

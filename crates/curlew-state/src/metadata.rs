@@ -9,7 +9,7 @@ use crate::encoding::{Value, decode_value, encode_value};
 use crate::history::LegacySummary;
 use crate::outcome_budget::OutcomeBytes;
 use crate::store::{METADATA_TREE, ReadStore, WriteStore};
-use crate::{BatchId, SizeLimit, StateConfig};
+use crate::{BatchId, SizeLimit, StateConfig, Version};
 
 /// The version of the layout of all trees. It is the first field of [`Metadata`].
 pub(crate) const STATE_FORMAT_VERSION: u32 = 4;
@@ -19,6 +19,9 @@ pub(crate) const TEST_STATE_FORMAT_VERSION: u32 = 0x70;
 
 /// The key of [`EndedBranches`] in `METADATA_TREE`. It is absent in the first branch.
 const ENDED_BRANCHES_KEY: &[u8] = b"b";
+
+/// The key in `METADATA_TREE` of the time of the restore that created the cluster. It is absent after `init`.
+pub const RESTORE_TIME_KEY: &[u8] = b"e";
 
 /// The value of the empty key of `METADATA_TREE`. It changes with every record, so the applier keeps it decoded and
 /// stores it once for each published version.
@@ -89,6 +92,18 @@ impl Metadata {
 
 pub(crate) fn read_ended_branches(store: &impl ReadStore) -> EndedBranches {
     store.get(METADATA_TREE, ENDED_BRANCHES_KEY).map(decode_value).unwrap_or_default()
+}
+
+/// Returns a state's ended branches, if the entry with `key` and `value` is the one of `METADATA_TREE` that holds them.
+pub fn decode_ended_branches(key: &[u8], value: &[u8]) -> Option<EndedBranches> {
+    (key == ENDED_BRANCHES_KEY).then(|| decode_value(value))
+}
+
+impl Version {
+    /// Returns the time of [`State::set_restore_time`](crate::State::set_restore_time).
+    pub fn read_restore_time_ms(&self) -> Option<u64> {
+        self.store().get(METADATA_TREE, RESTORE_TIME_KEY).map(decode_value)
+    }
 }
 
 impl BatchId {

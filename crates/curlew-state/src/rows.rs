@@ -150,18 +150,21 @@ pub(crate) fn write_serial(store: &mut impl WriteStore, table: TableId, serial: 
     store.put(SERIALS_TREE, &table.0.to_be_bytes(), &encode_value(&serial));
 }
 
-/// Raises the highest serial key of `table` by `block_count` times 2^32. A table whose keys are that near to their limit
+/// The serial keys that a restore or a recovery leaves to the records that it loses.
+pub const SERIAL_BLOCK_KEY_COUNT: u64 = 1 << 32;
+
+/// Raises the highest serial key of `table` by `key_count`. A table whose keys are that near to their limit
 /// skips half of the remaining ones instead, so that it still takes inserts.
-pub(crate) fn skip_serial_blocks(store: &mut impl WriteStore, table: TableId, block_count: u16) {
+pub(crate) fn skip_serial_keys(store: &mut impl WriteStore, table: TableId, key_count: u64) {
     let serial = read_serial(store, table);
-    let skipped_count = (i64::from(block_count) << 32).min((MAX_SAFE_INTEGER - serial) / 2);
+    let skipped_count = i64::try_from(key_count).unwrap_or(i64::MAX).min((MAX_SAFE_INTEGER - serial) / 2);
     write_serial(store, table, serial + skipped_count);
 }
 
-/// Returns how many blocks of serial keys a state has skipped in all restores and recoveries, if the entry with `key`
+/// Returns how many serial keys a state has skipped in all restores and recoveries, if the entry with `key`
 /// and `value` is the one of [`SERIALS_TREE`] that holds this count.
-pub fn decode_skipped_block_count(key: &[u8], value: &[u8]) -> Option<u32> {
-    (key == FUTURE_TABLES.0.to_be_bytes()).then(|| (decode_value::<i64>(value) >> 32) as u32)
+pub fn decode_skipped_key_count(key: &[u8], value: &[u8]) -> Option<u64> {
+    (key == FUTURE_TABLES.0.to_be_bytes()).then(|| decode_value::<i64>(value) as u64)
 }
 
 /// Makes the new `table` start after the skipped keys. Lost records may have created it before, and assigned those.

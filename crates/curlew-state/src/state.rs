@@ -98,10 +98,20 @@ impl State {
     /// Makes every present and future table skip `block_count` blocks of serial keys, because lost records may have assigned them.
     /// It adds no record, so it is only for the start of an epoch.
     pub fn advance_serial_keys(&mut self, block_count: u16) {
+        self.skip_serial_keys(u64::from(block_count) * rows::SERIAL_BLOCK_KEY_COUNT);
+    }
+
+    /// Like [`Self::advance_serial_keys`], for any number of keys.
+    pub fn skip_serial_keys(&mut self, key_count: u64) {
         for table in self.deployment.catalog.tables().filter(|table| table.has_serial_key()) {
-            rows::skip_serial_blocks(&mut self.trees, table.id, block_count);
+            rows::skip_serial_keys(&mut self.trees, table.id, key_count);
         }
-        rows::skip_serial_blocks(&mut self.trees, rows::FUTURE_TABLES, block_count);
+        rows::skip_serial_keys(&mut self.trees, rows::FUTURE_TABLES, key_count);
+    }
+
+    /// Stores the time of a restore without a record, so it is only for a state that no cluster has yet.
+    pub fn set_restore_time(&mut self, time_ms: u64) {
+        self.trees.put(METADATA_TREE, crate::RESTORE_TIME_KEY, &crate::encoding::encode_value(&time_ms));
     }
 
     /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.

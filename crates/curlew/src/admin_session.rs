@@ -32,6 +32,11 @@ impl AdminSession {
         self.client.select_endpoint(index);
     }
 
+    /// Returns a session that starts at the current endpoint, and then moves independently of this one.
+    pub fn create_independent(&self) -> Self {
+        Self { client: self.client.create_independent(), ..self.clone() }
+    }
+
     /// Sends all further requests to the endpoint that answered last, or else to the first.
     pub fn pin_endpoint(&mut self) {
         self.client = self.client.pin_endpoint();

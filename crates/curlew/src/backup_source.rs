@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use curlew_archive::{
-    ArchiveError, BaseFile, LogFile, LogName, Point, RestorePlan, Store, Target, Timeline, format_time,
-    list_timelines, plan_restore,
+    ArchiveError, BaseFile, BaseName, LogFile, LogName, Point, RestorePlan, Store, Target, Timeline,
+    TimelineName, format_time, list_timelines, plan_restore,
 };
 use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::BackupSummary;
 use curlew_replica::BackupReplay;
-use curlew_state::{Batch, BatchError, Version};
+use curlew_state::{Batch, BatchError, TreeId, Version};
 use curlew_storage::{Checkpoint, CheckpointStore, RangeInfo};
 use curlew_types::Seq;
 use futures_util::{StreamExt, stream};
@@ -25,6 +25,7 @@ use crate::file_transfers::transfer_files;
 use crate::output::print_notice;
 use crate::progress::{create_byte_bar, create_record_bar, create_spinner};
 use crate::stop_signals::create_temporary_directory;
+use crate::timeline_forks::check_later_timelines;
 
 /// The log files that are downloaded and decompressed ahead of the replay.
 const PREFETCHED_FILE_COUNT: usize = 16;
@@ -73,6 +74,42 @@ pub async fn read_timelines(archive: &Store) -> anyhow::Result<Vec<Timeline>> {
     Ok(timelines)
 }
 
+/// Returns the first result of `decode` for the entries of `tree`, given each one's key and value.
+pub fn find_tree_entry<T>(
+    checkpoint: &Checkpoint,
+    tree: TreeId,
+    mut decode: impl FnMut(&[u8], &[u8]) -> Option<T>,
+) -> anyhow::Result<Option<T>> {
+    let ranges = checkpoint.get_manifest().ranges.iter().enumerate();
+    for (range_index, _) in ranges.filter(|(_, range)| range.tree == tree) {
+        let entries = block_in_place(|| checkpoint.load_range(range_index))?;
+        if let Some(value) = entries.iter().find_map(|(key, value)| decode(key, value)) {
+            return Ok(Some(value));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the first of `bases` whose `tree` is readable, with the result of [`find_tree_entry`]. It warns of the others.
+pub async fn find_base_entry<T>(
+    archive: &Store,
+    timeline: TimelineName,
+    bases: impl IntoIterator<Item = &BaseName>,
+    tree: TreeId,
+    mut decode: impl FnMut(&[u8], &[u8]) -> Option<T>,
+) -> Option<(BaseName, Option<T>)> {
+    for base in bases {
+        let download =
+            LocalBackup::download_base(archive, &timeline.format_base_path(base), |range| range.tree == tree)
+                .await;
+        match download.and_then(|backup| find_tree_entry(&backup.checkpoint, tree, &mut decode)) {
+            Ok(value) => return Some((*base, value)),
+            Err(error) => print_notice(format_args!("warning: {error:#}")),
+        }
+    }
+    None
+}
+
 impl LocalBackup {
     /// Opens the backup at `target`, or downloads the archive's newest intact base before `point`.
     pub async fn open(target: &Target, point: PointOptions) -> anyhow::Result<Self> {
@@ -81,7 +118,15 @@ impl LocalBackup {
             (None, Target::Directory(path)) => return Self::open_directory(path, point),
             (None, Target::S3 { .. }) => bail!("{target} holds no archive of `curlew backup`"),
         };
-        let plan = plan_restore(&read_timelines(&archive).await?, point.until, point.timeline)?;
+        let timelines = read_timelines(&archive).await?;
+        let plan = plan_restore(&timelines, point.until, point.timeline)?;
+        if point.until.is_some() && point.timeline.is_none() {
+            check_later_timelines(&archive, &timelines, &plan).await?;
+        }
+        print_notice(format_args!(
+            "reading timeline {} of the archive, until {}",
+            plan.timeline.number, plan.until
+        ));
         let mut bases = plan.bases.iter();
         loop {
             let base = bases.next().expect("a plan has a base");
@@ -94,6 +139,9 @@ impl LocalBackup {
                     print_notice(format_args!("warning: {error}; an earlier base is used instead"));
                 }
                 result => {
+                    if files.is_empty() {
+                        plan.check_time(&archive, base.seq, base.time_ms).await?;
+                    }
                     let log = (!files.is_empty()).then(|| ArchivedLog { archive, plan: plan.clone(), files });
                     return Ok(Self { log, ..result? });
                 }
@@ -115,7 +163,7 @@ impl LocalBackup {
     }
 
     /// Downloads the files of the base at `base_path` whose ranges satisfy `is_needed`.
-    pub async fn download_base(
+    async fn download_base(
         archive: &Store,
         base_path: &str,
         is_needed: impl Fn(&RangeInfo) -> bool,
@@ -204,7 +252,8 @@ impl ArchivedLog {
             }
             bar.set_position(seq.0 - base_seq.0);
         }
-        Ok(())
+        let version = replay.publish_version();
+        Ok(self.plan.check_time(&self.archive, version.seq(), version.time_ms()).await?)
     }
 }
 

@@ -16,6 +16,7 @@ mod progress;
 mod serial_blocks;
 mod stop_signals;
 mod table_snapshot;
+mod timeline_forks;
 
 use std::process::ExitCode;
 

@@ -1,93 +1,117 @@
-//! Gives each restore its own block of serial keys, by leaving a file for each beside the backup.
+//! Chooses how many serial keys a restore skips: enough to pass the clusters that its target knows of, by a file for each
+//! restore beside the backup, and those that it cannot know of, by the time.
 
-use anyhow::Context;
 use curlew_archive::{Store, Timeline, list_timelines};
-use curlew_state::{SERIALS_TREE, decode_skipped_block_count};
-use curlew_storage::{Checkpoint, RangeInfo};
-use tokio::task::block_in_place;
+use curlew_state::{SERIAL_BLOCK_KEY_COUNT, SERIALS_TREE, decode_skipped_key_count};
+use curlew_storage::Checkpoint;
 
-use crate::backup_source::LocalBackup;
+use crate::backup_source::{find_base_entry, find_tree_entry};
 use crate::output::print_notice;
 
 /// A block's number follows it in a file's name. The blocks of a single backup are numbered from the backup's own.
 /// Those of an archive are numbered from its cluster's first, because its timelines are in different blocks.
 const FILE_PREFIX: &str = "restored-";
+/// The block of the greatest key. A file with a greater number comes from a wrong clock, and is ignored.
+const MAX_BLOCK: u32 = 1 << 21;
 
-/// Returns how many blocks a restore of `checkpoint` from `store` skips: `requested_count`, or else enough to pass
-/// every earlier restore and every timeline.
+/// The *offset* of a state is the number of keys that it has skipped since its cluster's creation. A restore raises it to
+/// at least this many for each millisecond since [`FIRST_TIME_MS`], which no table's inserts keep up with. The keys then
+/// last for 139 years.
+const KEYS_PER_MS: u64 = 2048;
+/// 2026-01-01T00:00:00Z
+const FIRST_TIME_MS: u64 = 1_767_225_600_000;
+
+/// Returns the offset of a restore at `time_ms`, which is a block or more past `max_known_offset`. It adds only whole
+/// blocks to the time's offset, so that two copies of one target give different offsets.
+fn choose_offset(time_ms: u64, max_known_offset: u64) -> u64 {
+    let time_offset = time_ms.saturating_sub(FIRST_TIME_MS).saturating_mul(KEYS_PER_MS);
+    let missing_count = (max_known_offset + SERIAL_BLOCK_KEY_COUNT).saturating_sub(time_offset);
+    time_offset + missing_count.next_multiple_of(SERIAL_BLOCK_KEY_COUNT)
+}
+
+/// Returns how many keys a restore of `checkpoint` from `store` at `time_ms` skips: `requested_count` blocks, or else
+/// enough to pass every earlier restore and recovery.
 /// A read-only backup must still restore, so a failure to store the block's number is only reported.
 pub async fn reserve_serial_blocks(
     store: &Store,
     checkpoint: &Checkpoint,
     requested_count: Option<u16>,
-) -> anyhow::Result<u16> {
-    let (mut restored_block, mut max_timeline_block) = (0, 0);
+    time_ms: u64,
+) -> anyhow::Result<u64> {
+    let restored_offset = find_tree_entry(checkpoint, SERIALS_TREE, decode_skipped_key_count)?.unwrap_or(0);
+    let (mut first_block_offset, mut max_state_offset) = (restored_offset, restored_offset);
     if store.is_archive().await? {
-        restored_block = read_block_number(checkpoint)?;
+        first_block_offset = 0;
         for timeline in list_timelines(store).await? {
-            max_timeline_block = max_timeline_block.max(find_timeline_block(store, &timeline).await);
+            max_state_offset = max_state_offset.max(find_timeline_offset(store, &timeline).await);
         }
     }
     loop {
-        let block_count = match requested_count {
-            Some(block_count) => block_count,
+        let offset = match requested_count {
+            Some(block_count) => restored_offset + u64::from(block_count) * SERIAL_BLOCK_KEY_COUNT,
             None => {
-                let max_block = find_max_restore_block(store).await?.max(max_timeline_block);
-                u16::try_from(u64::from(max_block.saturating_sub(restored_block)) + 1).with_context(|| {
-                    format!("the restore would skip over {} blocks; pass --serial-blocks", u16::MAX)
-                })?
+                let max_block = u64::from(find_max_restore_block(store).await?);
+                choose_offset(
+                    time_ms,
+                    max_state_offset.max(first_block_offset + max_block * SERIAL_BLOCK_KEY_COUNT),
+                )
             }
         };
-        let block = restored_block + u32::from(block_count);
+        let block = (offset - first_block_offset).div_ceil(SERIAL_BLOCK_KEY_COUNT);
         match store.create_empty_file(&format!("{FILE_PREFIX}{block}")).await {
             // A concurrent restore took that block.
-            Ok(false) if requested_count.is_none() => continue,
+            Ok(false) if requested_count.is_none() && block <= MAX_BLOCK.into() => continue,
             Ok(_) => {}
-            Err(error) => print_notice(format!(
-                "Cannot record this restore in {}: {error}. Pass --serial-blocks {} to the next restore of this backup.",
-                store.target(),
-                u32::from(block_count) + 1
-            )),
+            Err(error) => print_notice(format!("Cannot record this restore in {}: {error}", store.target())),
         }
-        return Ok(block_count);
+        return Ok(offset - restored_offset);
     }
 }
 
 async fn find_max_restore_block(store: &Store) -> anyhow::Result<u32> {
     let names = store.list_directory("").await?;
-    Ok(names.iter().filter_map(|name| name.strip_prefix(FILE_PREFIX)?.parse().ok()).max().unwrap_or(0))
+    let blocks = names.iter().filter_map(|name| name.strip_prefix(FILE_PREFIX)?.parse().ok());
+    Ok(blocks.filter(|block| *block <= MAX_BLOCK).max().unwrap_or(0))
 }
 
-/// Returns the block of `timeline`, or 0 with a warning if it has no readable base. Damage to one timeline must not
+/// Returns the offset of `timeline`, or 0 with a warning if it has no readable base. Damage to one timeline must not
 /// prevent the restore of another.
-async fn find_timeline_block(archive: &Store, timeline: &Timeline) -> u32 {
-    for base in timeline.bases.iter().rev() {
-        let path = timeline.name.format_base_path(base);
-        let download = LocalBackup::download_base(archive, &path, has_serial_keys).await;
-        match download.and_then(|backup| read_block_number(&backup.checkpoint)) {
-            Ok(block) => return block,
-            Err(error) => print_notice(format_args!("warning: {error:#}")),
+async fn find_timeline_offset(archive: &Store, timeline: &Timeline) -> u64 {
+    let bases = timeline.bases.iter().rev();
+    match find_base_entry(archive, timeline.name, bases, SERIALS_TREE, decode_skipped_key_count).await {
+        Some((_, offset)) => offset.unwrap_or(0),
+        None => {
+            print_notice(format_args!(
+                "warning: timeline {} has no readable base, so only the time separates its serial keys from this restore's",
+                timeline.name.number
+            ));
+            0
         }
     }
-    print_notice(format_args!(
-        "warning: timeline {} has no readable base. If a recovery began it, this restore may reuse its serial keys.",
-        timeline.name.number
-    ));
-    0
 }
 
-fn has_serial_keys(range: &RangeInfo) -> bool {
-    range.tree == SERIALS_TREE
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// Returns how many blocks the state of `checkpoint` has skipped since its cluster's creation.
-fn read_block_number(checkpoint: &Checkpoint) -> anyhow::Result<u32> {
-    let ranges = checkpoint.get_manifest().ranges.iter().enumerate();
-    for (range_index, _) in ranges.filter(|(_, range)| has_serial_keys(range)) {
-        let entries = block_in_place(|| checkpoint.load_range(range_index))?;
-        if let Some(block) = entries.iter().find_map(|(key, value)| decode_skipped_block_count(key, value)) {
-            return Ok(block);
-        }
+    const DAY_MS: u64 = 86_400_000;
+
+    #[test]
+    fn an_offset_passes_the_known_ones_by_a_block_and_differs_for_each_time() {
+        let time_ms = FIRST_TIME_MS + 400 * DAY_MS;
+        let first_offset = choose_offset(time_ms, 0);
+        assert_eq!(choose_offset(time_ms + 1000, 0) - first_offset, 2_048_000);
+        // A cluster may have been recovered 40 times in the day after its restore.
+        assert!(choose_offset(time_ms + DAY_MS, 0) > first_offset + 41 * SERIAL_BLOCK_KEY_COUNT);
+        let [second_offset, copy_offset] =
+            [1, 2].map(|delay_ms| choose_offset(time_ms + delay_ms, first_offset));
+        assert!(second_offset >= first_offset + SERIAL_BLOCK_KEY_COUNT);
+        assert_eq!(copy_offset - second_offset, KEYS_PER_MS);
     }
-    Ok(0)
+
+    #[test]
+    fn a_clock_in_the_past_still_passes_the_known_offsets() {
+        assert_eq!(choose_offset(0, 0), SERIAL_BLOCK_KEY_COUNT);
+        assert_eq!(choose_offset(0, 5 * SERIAL_BLOCK_KEY_COUNT), 6 * SERIAL_BLOCK_KEY_COUNT);
+    }
 }

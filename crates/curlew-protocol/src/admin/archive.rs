@@ -51,6 +51,12 @@ pub struct LogHead {
     /// The epochs that the epoch of `cursor` has retired. Release 0.4.0 omits them.
     #[serde(default)]
     pub retired_epochs: Option<Vec<Epoch>>,
+    /// The epochs that this history has passed through, each with the last record that a recovery kept of it.
+    #[serde(default)]
+    pub ended_epochs: Vec<(Epoch, Seq)>,
+    /// When the cluster was restored, by the clock of that command. Release 0.4.0 did not store it.
+    #[serde(default)]
+    pub restored_at_ms: Option<u64>,
 }
 
 impl LogHead {
@@ -77,7 +83,7 @@ pub enum BatchPage {
         entries: Binary,
         /// The node's last applied record.
         applied_seq: Seq,
-        /// The cluster time at which that was the last one.
+        /// A cluster time through which the node's log has no later record.
         time_ms: u64,
     },
     /// No member has the next record, for this reason. A node of release 0.4.0 speaks only for itself.

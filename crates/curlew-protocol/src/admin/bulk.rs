@@ -105,8 +105,10 @@ pub enum RestoreRequest {
         summary: BackupSummary,
         /// Whether every declared task is paused in the cluster's first state.
         pause_tasks: bool,
-        /// How many blocks of 2^32 serial keys each table skips.
-        serial_block_count: u16,
+        /// How many serial keys each table skips.
+        skipped_key_count: u64,
+        /// The time of the restore, which the cluster stores for its archive.
+        time_ms: Option<u64>,
     },
 }
 

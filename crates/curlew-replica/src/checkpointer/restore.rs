@@ -6,7 +6,7 @@ use bytes::Bytes;
 use curlew_btree::{Direction, KeyRange};
 use curlew_consensus::AppliedState;
 use curlew_protocol::admin::BackupSummary;
-use curlew_state::{PAUSES_TREE, SERIALS_TREE, State};
+use curlew_state::{METADATA_TREE, PAUSES_TREE, RESTORE_TIME_KEY, SERIALS_TREE, State};
 use curlew_storage::{Checkpoint, CheckpointStore, Manifest, StorageError};
 use curlew_types::parallel::{RunParallel, map_in_parallel};
 use curlew_types::{CallError, Term};
@@ -123,15 +123,17 @@ impl Restore {
 }
 
 impl VerifiedBackup {
-    /// Skips `serial_block_count` blocks of serial keys, which records after the backup may have assigned, and pauses
-    /// every task if `should_pause_tasks`. It changes the loaded state, and the files that peers and restarts load.
+    /// Skips `skipped_key_count` serial keys, which records after the backup may have assigned, pauses every task if
+    /// `should_pause_tasks`, and stores `time_ms`. It changes the loaded state, and the files that peers and restarts load.
     pub(super) fn prepare_first_state(
         mut self,
         store: &CheckpointStore,
-        serial_block_count: u16,
+        skipped_key_count: u64,
         should_pause_tasks: bool,
+        time_ms: Option<u64>,
     ) -> Result<Self, CallError> {
-        self.state.advance_serial_keys(serial_block_count);
+        self.state.skip_serial_keys(skipped_key_count);
+        time_ms.inspect(|time_ms| self.state.set_restore_time(*time_ms));
         // The backup may be a staging copy of a cluster that sends the same requests.
         self.state.pause_all_actions();
         if should_pause_tasks {
@@ -144,7 +146,27 @@ impl VerifiedBackup {
             cursor.for_each(|key, value| entries.push((key.to_vec(), value.to_vec())));
             self.backup = store.replace_tree(&self.backup, tree, entries).map_err(create_backup_error)?;
         }
+        if let Some(value) = version.store().get_tree(METADATA_TREE).get(RESTORE_TIME_KEY) {
+            self.backup =
+                self.add_metadata_entry(store, RESTORE_TIME_KEY, value).map_err(create_backup_error)?;
+        }
         Ok(self)
+    }
+
+    /// The other entries stay as the files have them, because they say how to load the other trees.
+    fn add_metadata_entry(
+        &self,
+        store: &CheckpointStore,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<Checkpoint, StorageError> {
+        let (ranges, mut entries) = (self.backup.get_manifest().ranges.iter().enumerate(), BTreeMap::new());
+        for (range_index, _) in ranges.filter(|(_, range)| range.tree == METADATA_TREE) {
+            let stored = self.backup.load_range(range_index)?;
+            entries.extend(stored.iter().map(|(key, value)| (key.to_vec(), value.to_vec())));
+        }
+        entries.insert(key.to_vec(), value.to_vec());
+        store.replace_tree(&self.backup, METADATA_TREE, entries)
     }
 
     /// Makes the backup this node's checkpoint, at the founding entry `applied`.

@@ -11,10 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_consensus::Membership;
 use curlew_protocol::admin::{ArchiveRequest, LogHead};
 use curlew_state::Version;
 use curlew_storage::{Disk, WalReader};
-use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode};
+use curlew_types::{CallError, Epoch, LogIndex, NodeName, Seq, SystemCode};
 
 use self::archive_reads::{ArchiveReads, BatchRead, answer_member};
 pub(crate) use self::batches::{BatchReader, LogWindow, read_seq_range};
@@ -38,7 +39,40 @@ pub struct LogRead {
     /// The last entry of `version`.
     pub(crate) applied_index: LogIndex,
     /// The cluster time at the end of the barrier.
-    pub(crate) time_ms: u64,
+    time_ms: u64,
+    /// Whether the node's log has entries after `applied_index`. Their records may precede `time_ms`.
+    has_later_entries: bool,
+    /// See [`LogHead::ended_epochs`].
+    ended_epochs: Vec<(Epoch, Seq)>,
+}
+
+impl LogRead {
+    pub(crate) fn new(
+        address: ReplyAddress,
+        request: LogRequest,
+        version: Version,
+        applied_index: LogIndex,
+        time_ms: u64,
+    ) -> Self {
+        let time_ms = time_ms.max(version.time_ms());
+        Self {
+            address,
+            request,
+            version,
+            applied_index,
+            time_ms,
+            has_later_entries: false,
+            ended_epochs: Vec::new(),
+        }
+    }
+
+    /// Adds what only consensus knows: the configuration, and the last entry of the node's log.
+    pub(crate) fn add_log_status(&mut self, membership: &Membership, last_index: LogIndex) {
+        self.has_later_entries = last_index > self.applied_index;
+        if membership.get_epoch() == self.version.epoch() {
+            self.ended_epochs.extend(membership.list_ended_epochs().map(|(epoch, seq)| (epoch, Seq(seq))));
+        }
+    }
 }
 
 pub(crate) enum LogRequest {
@@ -113,7 +147,7 @@ impl CommittedLog {
     fn answer_read(
         &mut self,
         now: Duration,
-        LogRead { address, request, version, time_ms, .. }: LogRead,
+        LogRead { address, request, version, time_ms, has_later_entries, ended_epochs, .. }: LogRead,
         window: &LogWindow,
         members: &[NodeName],
         outbox: &mut Outbox,
@@ -138,6 +172,8 @@ impl CommittedLog {
                     ended_branches: version.read_ended_branches(),
                     time_ms,
                     retired_epochs: Some(lineage.retired_epochs.clone()),
+                    ended_epochs,
+                    restored_at_ms: version.read_restore_time_ms(),
                 };
                 outbox.answer_admin(address, &head);
             }
@@ -152,6 +188,8 @@ impl CommittedLog {
                 outbox.acknowledge_admin(address, Ok(()));
             }
             LogRequest::Archive(ArchiveRequest::ReadBatches { after, max_version }) => {
+                // The next record may have the time of the last one.
+                let time_ms = if has_later_entries { version.time_ms().saturating_sub(1) } else { time_ms };
                 let read = BatchRead { address, after, max_version, version, time_ms };
                 let others = members.iter().filter(|member| **member != self.name).cloned().collect();
                 self.archive_reads.start_read(now, read, (reader, window), others, outbox);

@@ -247,8 +247,9 @@ impl Driver {
     }
 
     /// Passes `read` to the committed log, with the entries that are not yet on this node's disk.
-    fn forward_log_read(&self, read: LogRead, outbox: &mut Outbox) {
+    fn forward_log_read(&self, mut read: LogRead, outbox: &mut Outbox) {
         let status = self.consensus.get_status();
+        read.add_log_status(&status.membership, self.consensus.get_last_index());
         let window = LogWindow {
             first_index: match read.request {
                 LogRequest::Lines(_) => self.checkpoints.find_first_retained_index(&self.consensus),

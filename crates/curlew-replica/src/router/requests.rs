@@ -435,7 +435,7 @@ impl Router {
                 if let Some(Err(error)) = epoch.map(|epoch| version.get_lineage().check_epoch(epoch)) {
                     return outbox.refuse_admin(address, error);
                 }
-                let read = LogRead { address, request, version, applied_index: self.applied_index, time_ms };
+                let read = LogRead::new(address, request, version, self.applied_index, time_ms);
                 return outbox.push(Output::Driver(DriverInput::ReadLog(read)));
             }
         };

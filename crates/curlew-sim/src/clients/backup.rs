@@ -75,7 +75,8 @@ impl World {
                 let finish = RestoreRequest::Finish {
                     summary: backup.summary.clone(),
                     pause_tasks: false,
-                    serial_block_count: 1,
+                    skipped_key_count: curlew_state::SERIAL_BLOCK_KEY_COUNT,
+                    time_ms: None,
                 };
                 world.try_admin_request(host, AdminRequest::Restore(finish));
             }

@@ -21,7 +21,8 @@ fn a_restore_is_repeated_after_a_crash_before_or_after_its_commit() {
         let finish = AdminRequest::Restore(RestoreRequest::Finish {
             summary: backup.summary.clone(),
             pause_tasks: false,
-            serial_block_count: 1,
+            skipped_key_count: curlew_state::SERIAL_BLOCK_KEY_COUNT,
+            time_ms: None,
         });
         world.run_with_empty_nodes(members, |world| {
             upload_backup(world, 0, &backup);

@@ -24,7 +24,7 @@ pub(crate) use write_log::{Write, WriteLog, hash_key};
 use crate::encoding::Key;
 
 /// One entry, with the empty key: the counters in `Metadata`.
-pub(crate) const METADATA_TREE: TreeId = 0;
+pub const METADATA_TREE: TreeId = 0;
 /// The code and the source map of the deployed bundle.
 pub(crate) const BUNDLE_TREE: TreeId = 1;
 /// The sequence number of a recent deploy to its catalog. The last one is current.
@@ -65,7 +65,7 @@ pub(crate) const FAILURE_ORDER_TREE: TreeId = 21;
 /// The key of such a task to that number, and the empty key to the next number and the count of those tasks.
 pub(crate) const FAILURE_NUMBERS_TREE: TreeId = 22;
 /// A subject to the time and the record of its last revocation.
-pub(crate) const REVOCATIONS_TREE: TreeId = 24;
+pub const REVOCATIONS_TREE: TreeId = 24;
 /// The record of a subject's last revocation, followed by the subject, to its time and the previous one's record.
 pub(crate) const REVOCATIONS_BY_SEQ_TREE: TreeId = 25;
 /// The name of each paused procedure and task.

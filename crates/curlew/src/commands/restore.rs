@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use curlew_archive::{Store, Target};
+use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::{
     AdminRequest, ArchiveRequest, BACKUP_CHUNK_BYTES, Binary, LogHead, RestoreRequest,
 };
@@ -35,7 +36,7 @@ pub struct Options {
     /// Pause every task before the cluster starts, so that overdue ones wait for `curlew resume`
     #[arg(long)]
     pause_tasks: bool,
-    /// Skip N times 2^32 serial keys [default: enough to pass TARGET's restores and timelines]
+    /// Skip N times 2^32 serial keys [default: enough to pass every earlier restore and recovery]
     #[arg(long = "serial-blocks", value_name = "N")]
     serial_block_count: Option<u16>,
     #[command(flatten)]
@@ -64,13 +65,15 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let upload = |range_index, range| upload_file(session.clone(), store.clone(), range_index, range);
     transfer_files("uploading", missing_ranges, upload).await.context("nothing was restored")?;
 
-    let serial_block_count =
-        reserve_serial_blocks(&Store::open(&options.target)?, checkpoint, options.serial_block_count).await?;
+    let (target_store, time_ms) = (Store::open(&options.target)?, read_unix_time_ms());
+    let skipped_key_count =
+        reserve_serial_blocks(&target_store, checkpoint, options.serial_block_count, time_ms).await?;
     let spinner = create_spinner("loading the backup and verifying its state hash");
     let finish = RestoreRequest::Finish {
         summary: summary.clone(),
         pause_tasks: options.pause_tasks,
-        serial_block_count,
+        skipped_key_count,
+        time_ms: Some(time_ms),
     };
     session.send::<IgnoredAny>(AdminRequest::Restore(finish)).await?;
     spinner.set_message("copying it to the other nodes");

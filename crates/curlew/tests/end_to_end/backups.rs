@@ -65,7 +65,8 @@ fn a_backup_under_load_restores_every_acknowledged_write_on_other_nodes() {
     drop(source);
 
     let mut cluster = start_uninitialized_cluster(2);
-    assert_eq!(run_successful(&mut create_bulk_command(&cluster, "restore", directory.path())), summary);
+    let mut restore = create_bulk_command(&cluster, "restore", directory.path());
+    assert_eq!(run_successful(restore.arg("--serial-blocks=1")), summary);
     let admin = create_caller(&cluster, "admin", "admin").with_url(&cluster.urls()[1]);
     let count = admin.call("countJobs", "{}").as_u64().unwrap();
     assert!(count >= min_count, "{count} jobs were restored, expected at least {min_count}");
@@ -162,7 +163,7 @@ fn an_edited_task_runs_once_as_edited_after_a_restore() {
     let (directory, _) = take_backup(&source);
 
     let cluster = start_uninitialized_cluster(1);
-    run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    run_successful(create_bulk_command(&cluster, "restore", directory.path()).arg("--serial-blocks=1"));
     let admin = create_caller(&cluster, "admin", "admin");
     admin.call("open", "{}");
     wait_until("the task has run", || admin.call("list", "{}")[1] == Value::Null);

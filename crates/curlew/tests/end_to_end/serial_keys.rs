@@ -18,11 +18,20 @@ fn each_restore_of_one_backup_has_its_own_block_of_keys() {
     let (source, _) = start_cluster(1);
     assert_eq!(create_job(&source), 1);
     let (directory, _) = take_backup(&source);
-    for (flags, block_count) in [(&[][..], 1), (&[], 2), (&["--serial-blocks", "5"], 5), (&[], 6)] {
+    let restore_and_create_job = |flags: &[&str]| {
         let cluster = start_uninitialized_cluster(1);
         run_successful(create_bulk_command(&cluster, "restore", directory.path()).args(flags));
-        assert_eq!(create_job(&cluster), block_count * BLOCK_KEY_COUNT + 2);
+        create_job(&cluster)
+    };
+    let first_key = restore_and_create_job(&[]);
+    assert!(first_key >= BLOCK_KEY_COUNT + 2);
+    let second_key = restore_and_create_job(&[]);
+    assert!(second_key >= first_key + BLOCK_KEY_COUNT);
+    for block_count in [5, u64::from(u16::MAX)] {
+        let key = restore_and_create_job(&["--serial-blocks", &block_count.to_string()]);
+        assert_eq!(key, block_count * BLOCK_KEY_COUNT + 2);
     }
+    assert!(restore_and_create_job(&[]) >= (u64::from(u16::MAX) + 1) * BLOCK_KEY_COUNT + 2);
 }
 
 #[test]
@@ -40,7 +49,7 @@ fn a_table_that_the_backup_lacks_skips_its_lost_keys_when_it_is_deployed_again()
     assert_eq!(deploy_and_create_job(&source), 1);
 
     let mut cluster = start_uninitialized_cluster(2);
-    run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    run_successful(create_bulk_command(&cluster, "restore", directory.path()).arg("--serial-blocks=1"));
     cluster.nodes_mut().iter_mut().for_each(|node| node.restart().unwrap());
     cluster.wait_until_ready().unwrap();
     assert_eq!(deploy_and_create_job(&cluster), BLOCK_KEY_COUNT + 1);

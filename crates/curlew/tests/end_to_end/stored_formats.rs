@@ -155,7 +155,9 @@ impl Fixture {
         }
         let mut cluster = prepare_node();
         cluster.nodes_mut()[0].start().unwrap();
-        cluster.run_admin_command(["restore".into(), self.get_path("backup")]).unwrap();
+        cluster
+            .run_admin_command(["restore".into(), self.get_path("backup"), "--serial-blocks=1".into()])
+            .unwrap();
         self.check_contents(&cluster, "backup");
         self.check_restart_and_deploy(&mut cluster, "backup");
         // A new archive must hold a backup that has never been restored.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, ensure};
 use curlew_archive::{
     BaseName, Cutoff, HeadFile, RangePaths, Scrubber, Store, Target, Timeline, TimelineName, WriterLock,
-    plan_prune, plan_restore,
+    list_timelines, plan_prune, plan_restore,
 };
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::{BackupSummary, LogHead};
@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use super::bases::{LatestBase, PendingBase, read_log_head};
 use super::epoch_check::detect_epoch_end;
 use super::log_copier::{CopyEnd, LogCopier, hold_log};
+use super::refills::{extend_previous_timeline, find_previous_timeline};
 use super::retry::RetryPolicy;
 use super::scrubs::Scrubs;
 use crate::admin_session::AdminSession;
@@ -34,6 +35,8 @@ const MAX_PRUNE_INTERVAL: Duration = Duration::from_secs(3600);
 /// The pause before the next timeline doubles between these while timelines end sooner than the second.
 const MIN_TIMELINE_DELAY: Duration = Duration::from_secs(1);
 const MAX_TIMELINE_DELAY: Duration = Duration::from_secs(60);
+/// How long after a timeline's first base the nodes hold the records between it and the previous timeline.
+const MAX_GAP_HOLD_MS: u64 = 24 * 3_600_000;
 /// How long the last records may take after SIGINT or SIGTERM.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -49,6 +52,8 @@ struct Archiver<'a> {
     is_stopping: watch::Sender<bool>,
     last_added_base: RefCell<Option<(BaseName, BackupSummary)>>,
     next_prune_at: Cell<Instant>,
+    /// The first record after the previous timeline, while a member may yet supply it.
+    gap_seq: Cell<Option<Seq>>,
 }
 
 /// Adds a base to the archive at `target`, and returns its state. With `should_follow` it runs until a signal instead.
@@ -72,6 +77,7 @@ pub async fn run_archiver(
         is_stopping: watch::Sender::new(false),
         last_added_base: RefCell::default(),
         next_prune_at: Cell::new(Instant::now()),
+        gap_seq: Cell::new(None),
     };
     let mut signals = StopSignals::register()?;
     let wait_for_stop_timeout = async {
@@ -141,6 +147,7 @@ impl Archiver<'_> {
             let head =
                 retry.run_step("reach the cluster", async || read_log_head(self.session).await).await?;
             self.check_cluster(&head).await?;
+            let mut first_base = resumed.and_then(|timeline| timeline.bases.first().copied());
             let (name, end, latest_base, pending_base) = match resumed.take() {
                 Some(timeline) => (timeline.name, timeline.end, self.find_latest_base(timeline).await?, None),
                 None => {
@@ -154,6 +161,7 @@ impl Archiver<'_> {
                     };
                     let end =
                         HeadFile { seq: base.name.seq, branch: name.branch, time_ms: base.name.time_ms };
+                    first_base = Some(base.name);
                     (name, end, None, Some(base))
                 }
             };
@@ -161,7 +169,8 @@ impl Archiver<'_> {
             print_notice(format_args!("archiving to timeline {} after seq {}", name.number, end.seq));
             let (copier, started_at) =
                 (LogCopier::new(self.session, self.store, retry, name, end), Instant::now());
-            let copy_end = self.write_timeline(&copier, latest_base, pending_base).await?;
+            let gap_end = self.find_gap(name, first_base, head.time_ms).await?;
+            let copy_end = self.write_timeline(&copier, latest_base, pending_base, gap_end).await?;
             let last_seq = copier.get_progress().end.seq;
             let reason = match copy_end {
                 CopyEnd::Gap(reason) => Some(reason),
@@ -169,7 +178,13 @@ impl Archiver<'_> {
                 CopyEnd::Stopped if !self.should_follow => detect_epoch_end(self.session, name).await,
                 CopyEnd::Stopped => None,
             };
-            let Some(reason) = reason else { return Ok((name, last_seq)) };
+            let Some(reason) = reason else {
+                if let Some(base) = gap_end.filter(|_| !self.should_follow) {
+                    self.fill_gap(name, base).await;
+                }
+                return Ok((name, last_seq));
+            };
+            self.gap_seq.set(Some(last_seq.next()));
             print_notice(format_args!(
                 "warning: timeline {} ends at seq {last_seq}, because {reason}",
                 name.number
@@ -185,6 +200,43 @@ impl Archiver<'_> {
         }
     }
 
+    /// Returns `first_base` if records may lie between the previous timeline and that base of `name`, and sets `gap_seq`.
+    async fn find_gap(
+        &self,
+        name: TimelineName,
+        first_base: Option<BaseName>,
+        time_ms: u64,
+    ) -> anyhow::Result<Option<BaseName>> {
+        let list = async || Ok(list_timelines(self.store).await?);
+        let timelines =
+            self.create_retry_policy(MAX_LOG_RETRY_DELAY).run_step("list the archive", list).await?;
+        let previous = first_base.and_then(|base| find_previous_timeline(&timelines, name, base.seq));
+        let is_recent = first_base.is_some_and(|base| time_ms < base.copied_at_ms + MAX_GAP_HOLD_MS);
+        self.gap_seq.set(previous.filter(|_| is_recent).map(|previous| previous.end.seq.next()));
+        Ok(previous.and(first_base))
+    }
+
+    /// Extends the timeline before `name` towards `first_base`. With `--follow`, it waits for a member that is down.
+    async fn fill_gap(&self, name: TimelineName, first_base: BaseName) {
+        // A failure must not move the log copier to another URL.
+        let extend = async || {
+            extend_previous_timeline(&self.session.create_independent(), self.store, name, first_base.seq)
+                .await
+        };
+        let fill =
+            self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("extend the previous timeline", extend);
+        let hold_time = Duration::from_millis(
+            (first_base.copied_at_ms + MAX_GAP_HOLD_MS).saturating_sub(read_unix_time_ms()),
+        );
+        let result = if self.should_follow {
+            tokio::time::timeout(hold_time.max(MAX_BASE_RETRY_DELAY), fill).await.unwrap_or(Ok(()))
+        } else {
+            fill.await
+        };
+        result.unwrap_or_else(|error| print_notice(format_args!("warning: {error:#}")));
+        self.gap_seq.set(None);
+    }
+
     async fn check_cluster(&self, head: &LogHead) -> anyhow::Result<()> {
         let check = async || Ok(self.store.check_cluster(head).await?);
         self.create_retry_policy(MAX_LOG_RETRY_DELAY).run_step("continue the archive", check).await
@@ -193,7 +245,12 @@ impl Archiver<'_> {
     async fn create_first_base(&self, head: &LogHead) -> anyhow::Result<PendingBase> {
         let create_base = async || {
             if self.should_follow {
-                hold_log(self.session, self.hold_id, head.cursor.position.seq.next()).await?;
+                hold_log(
+                    self.session,
+                    self.hold_id,
+                    head.cursor.position.seq.next().min(self.gap_seq.get().unwrap_or(Seq(u64::MAX))),
+                )
+                .await?;
             }
             PendingBase::create(self.session).await
         };
@@ -234,7 +291,14 @@ impl Archiver<'_> {
         copier: &LogCopier<'_>,
         latest_base: Option<LatestBase>,
         pending_base: Option<PendingBase>,
+        gap_end: Option<BaseName>,
     ) -> anyhow::Result<CopyEnd> {
+        let fill_gap = async {
+            if let Some(base) = gap_end {
+                self.fill_gap(copier.timeline(), base).await;
+            }
+            std::future::pending::<Infallible>().await
+        };
         let forward_stop = async {
             _ = self.is_stopping.subscribe().wait_for(|is_stopping| *is_stopping).await;
             copier.stop();
@@ -243,7 +307,8 @@ impl Archiver<'_> {
         tokio::select! {
             end = copier.copy_log() => end,
             Err(error) = self.maintain_bases(copier, latest_base, pending_base) => Err(error),
-            never = copier.renew_holds(self.hold_id), if self.should_follow => match never {},
+            never = copier.renew_holds(self.hold_id, &self.gap_seq), if self.should_follow => match never {},
+            never = fill_gap, if self.should_follow => match never {},
             never = forward_stop => match never {},
         }
     }

@@ -22,6 +22,9 @@ use crate::admin_session::AdminSession;
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 /// While log files are written, the head follows only every second one.
 const BUSY_HEAD_INTERVAL: Duration = Duration::from_millis(750);
+/// How long a record may take from getting its time to reaching the log of the node that is read.
+const PROPOSAL_DELAY: Duration = Duration::from_millis(250);
+const MAX_STOP_DELAY: Duration = Duration::from_secs(1);
 const HOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// The pages, of up to 8 MiB each, that wait for the store and then share one file.
 const MAX_WAITING_PAGES: usize = 6;
@@ -55,7 +58,7 @@ pub struct LogCopier<'a> {
     retry: RetryPolicy,
     timeline: TimelineName,
     progress: watch::Sender<LogProgress>,
-    is_stopping: Cell<bool>,
+    stopped_at: Cell<Option<Instant>>,
     read_request: Notify,
 }
 
@@ -81,7 +84,7 @@ impl<'a> LogCopier<'a> {
             retry,
             timeline,
             progress,
-            is_stopping: Cell::new(false),
+            stopped_at: Cell::new(None),
             read_request: Notify::new(),
         }
     }
@@ -102,7 +105,7 @@ impl<'a> LogCopier<'a> {
     }
 
     pub fn stop(&self) {
-        self.is_stopping.set(true);
+        self.stopped_at.set(Some(Instant::now()));
         self.read_request.notify_one();
     }
 
@@ -118,11 +121,12 @@ impl<'a> LogCopier<'a> {
         Ok(tokio::try_join!(read_pages, self.write_pages(receiver))?.0)
     }
 
-    /// Keeps the hold `hold_id` on the records that the timeline lacks, also while the store fails.
-    pub async fn renew_holds(&self, hold_id: u32) -> Infallible {
+    /// Keeps the hold `hold_id` on the records that the timeline lacks, and on those from `gap_seq`, also while the store fails.
+    pub async fn renew_holds(&self, hold_id: u32, gap_seq: &Cell<Option<Seq>>) -> Infallible {
         loop {
             // The reads report a cluster that does not answer.
-            _ = hold_log(self.session, hold_id, self.get_progress().end.seq.next()).await;
+            _ = hold_log(self.session, hold_id, gap_seq.get().unwrap_or(self.get_progress().end.seq.next()))
+                .await;
             tokio::time::sleep(HOLD_INTERVAL).await;
         }
     }
@@ -130,7 +134,6 @@ impl<'a> LogCopier<'a> {
     async fn read_pages(&self, sender: mpsc::Sender<Page>) -> anyhow::Result<CopyEnd> {
         let (mut end, mut last_id, mut last_time_ms) = (self.get_progress().end, None, 0);
         loop {
-            let is_last_round = self.is_stopping.get();
             let after = self.timeline.create_cursor(end.seq, end.branch);
             let read_page = async || {
                 anyhow::Ok((
@@ -141,22 +144,30 @@ impl<'a> LogCopier<'a> {
             let (sent_at, page) = self.retry.run_step("read the cluster's log", read_page).await?;
             let Batches { entries, last, applied_seq, time_ms } = match page {
                 Ok(batches) => batches,
-                Err(reason) => return Ok(CopyEnd::Gap(reason)),
+                Err(missing) => return Ok(CopyEnd::Gap(missing.reason)),
             };
             if let Some((id, batch_end)) = last {
-                (last_id, end, last_time_ms) = (Some(id), batch_end, batch_end.time_ms);
+                (last_id, last_time_ms) = (Some(id), batch_end.time_ms);
+                // The next record may have the same time.
+                end = HeadFile { time_ms: last_time_ms.saturating_sub(1), ..batch_end };
             }
             let has_every_record = end.seq >= applied_seq;
+            // The node's barrier covers only what was acknowledged before the request.
+            let margin = sent_at.elapsed() + PROPOSAL_DELAY + Duration::from_millis(1);
             if has_every_record {
-                // The node's barrier covers only what was acknowledged before the request.
-                end.time_ms =
-                    end.time_ms.max(time_ms.saturating_sub(sent_at.elapsed().as_millis() as u64 + 1));
+                end.time_ms = end.time_ms.max(time_ms.saturating_sub(margin.as_millis() as u64));
             }
             sender.send(Page { entries, end, last_time_ms }).await.ok().context("the writer has stopped")?;
-            if has_every_record && is_last_round {
-                return Ok(CopyEnd::Stopped);
-            } else if has_every_record && !self.is_stopping.get() {
-                _ = tokio::time::timeout_at(sent_at + READ_INTERVAL, self.read_request.notified()).await;
+            // The last read is late enough for the timeline to cover the time of the stop.
+            match self.stopped_at.get() {
+                _ if !has_every_record => {}
+                Some(stopped_at) if sent_at >= stopped_at + margin.min(MAX_STOP_DELAY) => {
+                    return Ok(CopyEnd::Stopped);
+                }
+                Some(stopped_at) => tokio::time::sleep_until(stopped_at + margin.min(MAX_STOP_DELAY)).await,
+                None => {
+                    _ = tokio::time::timeout_at(sent_at + READ_INTERVAL, self.read_request.notified()).await
+                }
             }
         }
     }

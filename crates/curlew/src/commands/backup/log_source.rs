@@ -23,6 +23,15 @@ const UNCONFIRMED_RETRY_DELAY: Duration = Duration::from_millis(500);
 #[error("{0}; the newer release continues the timeline")]
 pub struct NewerRelease(String);
 
+/// Why the cluster cannot supply the next record.
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct MissingRecords {
+    pub reason: String,
+    /// Whether every member has said so. Otherwise one that is down may have the record.
+    pub is_confirmed: bool,
+}
+
 /// A batch's id, and its last record.
 type BatchEnd = (BatchId, HeadFile);
 
@@ -32,7 +41,7 @@ pub struct Batches {
     pub last: Option<BatchEnd>,
     /// The node's last applied record.
     pub applied_seq: Seq,
-    /// The cluster time at which that was the last one.
+    /// A cluster time through which the node's log has no later record.
     pub time_ms: u64,
 }
 
@@ -43,7 +52,7 @@ pub async fn read_batches(
     after: Cursor,
     last_id: Option<BatchId>,
     unconfirmed_timeout: Duration,
-) -> anyhow::Result<Result<Batches, String>> {
+) -> anyhow::Result<Result<Batches, MissingRecords>> {
     let request = ArchiveRequest::ReadBatches { after, max_version: Some(VersionRange::SUPPORTED.max) };
     let endpoint_count = session.connection.endpoints.urls().len();
     let (deadline, mut is_first_round) = (Instant::now() + unconfirmed_timeout, true);
@@ -72,7 +81,8 @@ pub async fn read_batches(
                 }
                 BatchPage::NewerVersion(message) => return Err(NewerRelease(message).into()),
                 BatchPage::OtherHistory => {
-                    return Ok(Err("the cluster was restored, recovered or rolled back".into()));
+                    let reason = "the cluster was restored, recovered or rolled back".into();
+                    return Ok(Err(MissingRecords { reason, is_confirmed: true }));
                 }
                 BatchPage::Unconfirmed(message) => (reason, is_confirmed) = (message, false),
                 BatchPage::Missing(message) if is_confirmed => reason = message,
@@ -80,7 +90,7 @@ pub async fn read_batches(
             }
         }
         if is_confirmed || Instant::now() >= deadline {
-            return Ok(Err(reason));
+            return Ok(Err(MissingRecords { reason, is_confirmed }));
         }
         if std::mem::take(&mut is_first_round) {
             print_notice(format_args!(

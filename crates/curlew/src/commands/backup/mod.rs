@@ -6,6 +6,7 @@ mod epoch_check;
 mod log_copier;
 mod log_source;
 mod node_backup;
+mod refills;
 mod retry;
 mod scrubs;
 

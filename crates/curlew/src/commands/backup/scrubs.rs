@@ -3,16 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
-use curlew_archive::{
-    ArchiveError, ArchivePosition, BaseName, Defect, LogFile, LogName, LogRecords, Scrubber, Store,
-};
-use curlew_types::Cursor;
+use curlew_archive::{ArchiveError, ArchivePosition, BaseName, Defect, Scrubber, Store};
 use tokio::sync::Notify;
 
-use super::bases::read_log_head;
 use super::log_copier::LogCopier;
-use super::log_source::{read_batch_end, read_batches};
+use super::refills::copy_records;
 use crate::admin_session::AdminSession;
 use crate::output::print_notice;
 
@@ -77,65 +72,12 @@ impl<'a> Scrubs<'a> {
         }
         let effect = match records {
             None => "the points after that base need an earlier one".into(),
-            Some(records) => match self.copy_records_again(records).await {
-                Ok(()) => "its records were copied from the cluster again".into(),
+            Some(records) => match copy_records(self.session, self.scrubber.store, records).await {
+                Ok(_) => "its records were copied from the cluster again".into(),
                 Err(cause) => format!("the points from there to the next base cannot be restored: {cause:#}"),
             },
         };
         print_notice(format_args!("warning: {error}; {effect}"));
-    }
-
-    /// Replaces the file of `records`, or fills their hole.
-    async fn copy_records_again(&self, records: LogRecords) -> anyhow::Result<()> {
-        let (store, LogRecords { timeline, previous_seq, last_seq, file }) = (self.scrubber.store, records);
-        // A rollback of all disks keeps the epoch, and gives the numbers of its lost records to others.
-        let timelines = curlew_archive::list_timelines(store).await?;
-        let end = timelines
-            .iter()
-            .find(|listed| listed.name == timeline)
-            .ok_or_else(|| anyhow!("it was pruned"))?
-            .end;
-        let (mut entries, mut first_seq, mut reached_seq, mut last_id) =
-            (Vec::new(), previous_seq.next(), previous_seq, None);
-        while reached_seq < last_seq {
-            let after = Cursor { branch: None, ..Cursor::end_of(timeline.epoch, reached_seq) };
-            let batches = read_batches(self.session, after, last_id, Duration::ZERO)
-                .await?
-                .map_err(anyhow::Error::msg)?;
-            let head = read_log_head(self.session).await?;
-            ensure!(
-                head.contains_cursor(timeline.create_cursor(end.seq, end.branch)),
-                "the cluster has another history"
-            );
-            let mut page_end = None;
-            for entry in batches.entries {
-                let batch_end = read_batch_end(&entry)?;
-                if batch_end.seq <= last_seq {
-                    page_end = Some(batch_end);
-                    entries.push(entry);
-                }
-            }
-            let page_end =
-                page_end.ok_or_else(|| anyhow!("no batch of the cluster ends with record {last_seq}"))?;
-            (reached_seq, last_id) = (page_end.seq, batches.last.map(|(id, _)| id));
-            // A hole may have any size, so each of its pages gets a file.
-            if file.is_none() || reached_seq == last_seq {
-                let name = LogName {
-                    first_seq,
-                    last_seq: reached_seq,
-                    last_time_ms: page_end.time_ms,
-                    branch: page_end.branch,
-                };
-                store
-                    .write_file(
-                        &timeline.format_log_path(&name),
-                        &LogFile { entries: std::mem::take(&mut entries) },
-                    )
-                    .await?;
-                first_seq = reached_seq.next();
-            }
-        }
-        Ok(())
     }
 }
 

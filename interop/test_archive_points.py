@@ -1,0 +1,172 @@
+"""`--until` gives the state that the cluster had at that point, or fails."""
+
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from cluster import Cluster, run_nodes, wait_until
+from fault_library import FaultLibrary
+from known_issues import poll_condition, run_faulty_ledger, run_plain_ledger
+from test_archive import (
+    Ledger,
+    assert_export_fails,
+    create_cluster,
+    export_items,
+    follow_cluster,
+    format_time,
+    list_timelines,
+    parse_items,
+    parse_lines,
+    run_offline,
+    wait_for_archive,
+)
+
+HOUR_S = 3600
+
+
+def read_time_ms() -> int:
+    return time.time_ns() // 10**6
+
+
+def count_bases(target: str) -> int:
+    return sum(len(timeline["bases"]) for timeline in list_timelines(target))
+
+
+def has_time(target: str, time_ms: int) -> bool:
+    return bool(list_timelines(target)[-1]["end"]["time"] > format_time(time_ms + 1))
+
+
+def check_export(target: str, point: int | str, expected_items: dict[int, str]) -> None:
+    """A refusal of an uncertain time is correct too."""
+    result = run_offline("export", "items", f"--from-backup={target}", f"--until={point}")
+    if "is uncertain" not in result.stderr:
+        assert (result.returncode, parse_items(result.stdout)) == (0, expected_items), result.stderr
+
+
+@contextmanager
+def restore_cluster(directory: Path, target: str, seq: int) -> Iterator[Cluster]:
+    with run_nodes(create_cluster(directory / "restored", 1)) as cluster:
+        cluster.run_command("restore", target, f"--until={seq}")
+        yield cluster
+
+
+def stall_cluster_time(ledger: Ledger, faults: FaultLibrary) -> None:
+    """Leaves two voters, one with a slow clock, and waits for the effect on the records' times if there is one."""
+    faults.set_fault("wall_offset_s", -2 * HOUR_S)
+    ledger.cluster.stop_node(2, signal.SIGKILL)
+
+    def is_stalled() -> bool:
+        start_ms = read_time_ms()
+        record = parse_lines(ledger.cluster.run_command("log", f"--from={ledger.put_item()}"))[0]
+        return bool(record["timeMs"] < start_ms - 500)
+
+    poll_condition(is_stalled, 5)
+
+
+def test_a_time_between_two_timelines_does_not_export_the_restored_rows(tmp_path: Path) -> None:
+    target, new_target = str(tmp_path / "archive"), str(tmp_path / "new")
+    with run_plain_ledger(tmp_path) as ledger:
+        first_seq = ledger.put_item()
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+        last_seq = ledger.put_item()
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+    time.sleep(0.01)
+    outage_time_ms = read_time_ms()
+    with restore_cluster(tmp_path, target, first_seq) as cluster:
+        for archive in (target, new_target):
+            cluster.run_command("backup", archive, "--retain=1h")
+        last_time_ms = read_time_ms()
+        cluster.run_command("backup", target)
+    for archive in (target, new_target):
+        assert_export_fails(archive, "does not cover", f"--until={format_time(outage_time_ms)}")
+    assert export_items(target, f"--until={format_time(last_time_ms)}") == ledger.compute_items(first_seq)
+    assert export_items(target, "--timeline=1") == ledger.compute_items(last_seq)
+
+
+def test_a_seq_of_the_restored_cluster_does_not_export_the_abandoned_rows(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_plain_ledger(tmp_path) as ledger:
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+        seqs = [ledger.put_item() for _ in range(20)]
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+    with restore_cluster(tmp_path, target, seqs[0]) as cluster:
+        restored_ledger = Ledger(cluster)
+        seq = restored_ledger.put_item()
+        restored_ledger.put_item()
+        cluster.run_command("backup", target, "--retain=1h")
+    assert seq in seqs
+    # The restored cluster may have reached the last one since its backup.
+    for abandoned_seq in (seq, seqs[-1]):
+        assert_export_fails(target, "is ambiguous", f"--until={abandoned_seq}")
+        assert export_items(target, f"--until={abandoned_seq}", "--timeline=1") == ledger.compute_items(abandoned_seq)
+    for shared_seq in (seqs[0] - 1, seqs[0]):
+        assert export_items(target, f"--until={shared_seq}") == ledger.compute_items(shared_seq)
+
+
+def test_a_time_at_which_cluster_time_stood_still_exports_no_later_write(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_faulty_ledger(tmp_path, 3) as (ledger, faults), follow_cluster(ledger.cluster, target):
+        wait_for_archive(target, ledger.put_item())
+        stall_cluster_time(ledger, faults)
+        expected_items, time_ms = ledger.compute_items(ledger.put_item()), read_time_ms() + 200
+        time.sleep(0.5)
+        delete_seq = ledger.call_mutation("deleteItems")
+        ledger.cluster.start_node(2)
+        wait_for_archive(target, delete_seq)
+        wait_until(lambda: has_time(target, time_ms), "the archive has passed the time")
+    check_export(target, format_time(time_ms), expected_items)
+
+
+def test_a_time_exports_the_same_rows_before_and_after_a_slow_sync(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with (
+        run_faulty_ledger(tmp_path, 1) as (ledger, faults),
+        follow_cluster(ledger.cluster, target),
+        ThreadPoolExecutor() as pool,
+    ):
+
+        def compare_exports() -> None:
+            wait_for_archive(target, ledger.put_item())
+            faults.set_fault("blocked_sync_pattern", "*/wal-0*")
+            write = pool.submit(ledger.put_item)
+            wait_until(faults.has_blocked_sync, "the write waits for its sync")
+            time_ms = read_time_ms()
+            is_covered = poll_condition(lambda: has_time(target, time_ms), 2)
+            first_items = export_items(target, f"--until={format_time(time_ms)}") if is_covered else None
+            faults.clear_fault("blocked_sync_pattern")
+            wait_for_archive(target, write.result())
+            wait_until(lambda: has_time(target, time_ms), "the archive has passed the time")
+            assert first_items in (None, export_items(target, f"--until={format_time(time_ms)}"))
+
+        # On a busy machine, the archive may not reach the time in a round.
+        for _ in range(3):
+            compare_exports()
+
+
+def test_a_slow_clock_of_one_of_two_voters_adds_no_bases(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_faulty_ledger(tmp_path, 3) as (ledger, faults):
+        stall_cluster_time(ledger, faults)
+        with follow_cluster(ledger.cluster, target, "--retain=1h") as follower:
+            wait_for_archive(target, 0)
+            poll_condition(lambda: ledger.put_item() and count_bases(target) > 1, 5)
+            assert follower.poll() is None
+    assert count_bases(target) == 1
+
+
+def test_a_time_that_a_fast_clock_has_skipped_exports_no_earlier_state(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_faulty_ledger(tmp_path, 1) as (ledger, faults), follow_cluster(ledger.cluster, target):
+        wait_for_archive(target, ledger.put_item())
+        faults.set_fault("wall_offset_s", 600)
+
+        def is_ahead() -> bool:
+            record = parse_lines(ledger.cluster.run_command("log", f"--from={ledger.put_item()}"))[0]
+            return bool(record["timeMs"] > read_time_ms() + 300_000)
+
+        wait_until(is_ahead, "a record has the time of the fast clock")
+        wait_for_archive(target, max(ledger.calls))
+    assert_export_fails(target, "clock was ahead", f"--until={format_time(read_time_ms() + 5000)}")

@@ -1,0 +1,29 @@
+# `--until` gave another point's rows, with status 0
+
+**Found by** independent model testers of the archive and of other testers' leads, on 0.4.0.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A time between a timeline's end and a restore gave the restored rows. | A timeline covered every time from its base's last record, which after a restore is an old one. | It covers the times from the copy of its first base. It starts at that base's record only if its own cluster wrote the record: in an archive's first timeline unless the cluster was restored, and after a gap within one epoch. `--timeline` still reads any time of a history. |
+| A `seq` of the restored cluster, from before its first base, gave the abandoned rows. | A number was ambiguous only if two timelines covered it. | A number is ambiguous unless each later timeline's history holds that record. The command compares the record's branch with the ended branches in the later base, and always prints its timeline. |
+| While cluster time stood still, a time gave writes from 15 s later. After a fast clock, a time lacked earlier writes. | The records' times were the only evidence. | `time_check.rs` compares them with the modification times of the files. It refuses a time if one record time spans three files or 2 s, or if the next record was stored 2 s before that time. |
+| With slow syncs, one time gave 10 rows and later 0. | The head took the time of the read barrier, past a record that had an earlier time and had not committed. | A node whose log has unapplied entries reports only the time before its last record. The head also stays 250 ms behind, for a record that is on its way to that node, and never includes the last record's own millisecond on the evidence of that record alone. |
+
+## Rejected
+
+- A file with each timeline's fork, and the backup's clock in each log file. Archives of 0.4.0 would lack both, while their bases and modification times already hold the evidence.
+- Refusing a number only up to the later timeline's end. Its cluster may have passed that end since, and the answer would change when the backup catches up.
+- Refusing every time between a late record and the head that it was late for. A call that runs during a read would then make its own time unusable for good, to protect an export in the next half second.
+- A record that closes each time. An idle cluster would write two a second.
+
+## Cost
+
+A number of an abandoned history needs `--timeline`, also past the later timeline's end. `end.time` is 250 ms older, and a stop takes 250 ms longer. A time costs two more listings.
+
+## What no archive shows
+
+A stall whose records all went into one file, as when the backup was stopped throughout, looks like a burst of writes. So does any stall in a copy of an archive that has lost its modification times, unless it spans three files. A restored cluster that has never been archived cannot be told from a staging copy, so a number is then read from the timeline that the command prints. A record that takes over 250 ms from its time to the read node's log, while that log has no other unapplied entry, can still fall behind the head.
+
+## Tests
+
+`interop/test_archive_points.py`, and in `curlew-archive` `a_restored_timeline_covers_no_time_before_its_first_base_was_copied` and `a_time_is_refused_only_if_the_write_times_contradict_the_records`.
