@@ -20,28 +20,40 @@ sides' probes does not matter, and neither does a crash of the returning node.
 
 A running recovered cluster is still never stopped by lost members. One of its nodes that restarts gets a leader's fence, and does not ask.
 
+That ended the wrong answer, and left the outage. The first decision was to accept it, because letting the majority continue resembled the rule of
+release 0.3.0, which took [four rounds of fixes](../sealed-recovery.md) and was removed. That rule guessed from ages and counts. One case needs no guess,
+so the majority now serves on if all of these hold:
+
+| Condition | Why it is needed |
+|---|---|
+| The returning node is the only voter of its epoch. | Only then is its log the epoch's whole log. |
+| It has added no entry with data. | Otherwise clients may hold writes that the majority lacks. |
+| The majority has committed the node's last entry from before the recovery. | A recovery commits an unconfirmed tail, which the majority may have replaced. |
+| It has not served since its start, and the majority has served past it. | A running recovery is final. |
+
+The node then seals itself and counts its epoch as never formed (`has_unused_epoch`), which is the state that an interrupted recovery already had. The
+majority checks the third condition only while the node is in quarantine. Checking it for good would stop the cluster days later, at a compaction.
+
 ## What was rejected
 
-Letting the majority continue is right only if the recovery has acknowledged nothing. That is the rule of release 0.3.0, which took
-[four rounds of fixes](../sealed-recovery.md) and was removed. It would also rarely apply, because a recovered node runs due tasks at once. So the
-cluster still stops, which `majority_keeps_serving_when_an_unused_recovery_returns` shows as an expected failure.
-
-The reproduction expects the four nodes to answer the second driver with `taken`, with no command. It passes only in a copy that first checks
-that nobody serves, and then runs `recover --from n1`.
+Letting the serving side win against any restarted recovery. If the recovery was in use and lost members run against the manual's advice, they would go on
+giving out jobs that the recovered side has given already. Counting only clients' writes, so that a recovery which has run a task yields too, fails for the
+same reason: listeners may have seen that task's assignment.
 
 ## What remains
 
 If the abandoned node never stopped, or starts while the cluster is down, nothing tells it from a recovery that is in use, and it wins.
-The other side keeps its data.
+The other side keeps its data. A recovery with a write, even a task's, or with several voters, still stops both sides. "Abandoned" and "in use, and restarted
+beside lost members" leave the same disks.
 
 ## Cost
 
 If every recovered node is down, and the lost majority is started against the manual's advice, the recovered nodes now need `recover --from` when
-they return. Before, they won by themselves.
+they return. Before, they won by themselves. A gateway that followed an unused recovery needs its epoch file deleted, which its status says.
 
 ## Tests
 
-`stopped_recovery_serves_nobody_when_it_returns_to_a_majority_that_has_written` in `curlew-consensus`, and the end of
+`tests/abandoned_recoveries.rs` in `curlew-consensus`, and the end of
 `faults::a_standalone_gateway_follows_a_recovery_and_never_returns_to_the_retired_epoch`.
 
 That test and `faults::a_returning_majority_that_writes_is_sealed_at_first_contact_and_displaces_nothing` had asserted that restarted nodes win

@@ -63,7 +63,8 @@ pub(crate) fn handle_report(node: &mut Node, from: &NodeName, sender: Sender, re
         node.context.peers.set_newest(&Arc::default());
         node.seal.replace_seal(node.context.now, None);
     }
-    if let Some(membership) = report.membership.as_ref().filter(|_| has_data(report)) {
+    let is_given_up = report.has_unused_epoch && report.seal.is_some();
+    if let Some(membership) = report.membership.as_ref().filter(|_| has_data(report) && !is_given_up) {
         node.learn_membership(membership);
     }
     let (history, position) = report.membership_key;

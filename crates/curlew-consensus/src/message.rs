@@ -404,6 +404,9 @@ pub(crate) struct Report {
     /// The sender's last entry with data, if its epoch serves, or did until an epoch that does not serve yet sealed the sender.
     #[serde(default)]
     pub served_log_end: Option<LogPosition>,
+    /// See [`crate::node::Node::has_unused_epoch`].
+    #[serde(default)]
+    pub has_unused_epoch: bool,
 }
 
 impl Report {
@@ -414,6 +417,12 @@ impl Report {
 
     pub fn is_acknowledging(&self) -> bool {
         self.condition.acknowledges() && self.seal.is_none()
+    }
+
+    /// Returns whether the sender was serving an epoch that `forks` left, and holds data from after that fork.
+    pub fn has_served_past(&self, forks: &[Fork]) -> bool {
+        let fork = forks.iter().find(|fork| fork.history == self.log_end.0);
+        fork.zip(self.served_log_end).is_some_and(|(fork, end)| end > fork.last)
     }
 
     pub fn get_successor(&self) -> Option<u64> {

@@ -231,6 +231,22 @@ impl Node {
                 && membership.is_formed())
     }
 
+    /// Returns whether this node alone votes in a recovered epoch, has added no entry with data to it, and has not served it since
+    /// its start. Giving up such an epoch loses no write.
+    pub fn has_unused_epoch(&self) -> bool {
+        let logged = self.group.get_log_end_membership();
+        let condition = self.trust.get_condition();
+        let is_inactive = self.seal.get_seal().map_or(condition == Condition::Quarantined, |seal| {
+            let is_starting = seal.successor == Some(logged.history.epoch);
+            condition.has_valid_id() && !is_starting && !seal.formed_histories.contains(&logged.history)
+        });
+        is_inactive
+            && logged.is_formed()
+            && !logged.forks.is_empty()
+            && logged.is_sole_voter(self.context.sender.id)
+            && self.group.get_log().find_last_nonempty(0).index == logged.get_start_index()
+    }
+
     pub fn is_settled_voter(&self) -> bool {
         let (membership, id) = (self.group.get_membership(), self.context.sender.id);
         // A voter that stays in the configuration is not unsettled by another member's replacement.
@@ -309,6 +325,7 @@ impl Node {
                 .collect(),
             served_log_end: (self.has_majority() || self.seal.is_contested())
                 .then(|| log.find_last_nonempty(0)),
+            has_unused_epoch: self.has_unused_epoch(),
             ..Report::default()
         }
     }

@@ -47,11 +47,11 @@ impl Rejoin {
         if node.trust.get_condition() == Condition::Trusted {
             node.trust.observe_leader(&node.group);
         } else if node.trust.get_condition().has_valid_id() {
-            let reports = node.collect_reports(Duration::ZERO);
+            let (reports, was_unused) = (node.collect_reports(Duration::ZERO), node.has_unused_epoch());
             if let Some(reason) = node.trust.poll_quarantine(&node.context, &node.group, &reports) {
                 tracing::info!("this node votes again: {reason}");
                 if node.trust.is_unconfirmed() {
-                    sealing::seal_beside_serving_rival(node);
+                    sealing::seal_beside_serving_rival(node, was_unused);
                 }
                 if node.group.get_leader_id() == NO_ID {
                     node.election.restart_timer(&mut node.context);

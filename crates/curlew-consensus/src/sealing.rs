@@ -24,6 +24,9 @@ fn build_seal(node: &Node) -> Seal {
     seal.record_if_formed(node.group.get_membership());
     let newest = node.context.peers.get_newest();
     seal.record_if_formed(newest);
+    if node.seal.is_sealed() && node.has_unused_epoch() {
+        seal.formed_histories.remove(&node.group.get_log_end_membership().history);
+    }
     // A recovery retires that epoch too, so it must ask those members. Only a node without data may know of them.
     if newest.is_formed() && node.get_own_history().is_none() {
         seal.member_names.extend(newest.members.keys().cloned());
@@ -62,6 +65,20 @@ fn replace_seal(node: &mut Node, seal: Option<Seal>) {
     }
 }
 
+/// Returns whether the sender of `report` has given up its unused epoch, or will do so for this node's, which holds all its data.
+fn is_yielding(node: &Node, report: &Report) -> bool {
+    let holds_its_data = || {
+        let (history, log) = (node.group.get_log_end_membership().history, node.group.get_log());
+        let committed_index = node.group.get_commit_index();
+        let fork =
+            report.forks.last().filter(|fork| fork.history == history && fork.last.index <= committed_index);
+        fork.is_some_and(|fork| log.contains(fork.last))
+    };
+    report.has_unused_epoch
+        && report.membership_key.0 == report.log_end.0
+        && (report.seal.is_some() || (holds_its_data() && node.build_report().has_served_past(&report.forks)))
+}
+
 /// Seals this node if `report` shows a formed epoch of its cluster that its own epoch has not retired.
 pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
     let Some(own) = node.get_own_history() else { return };
@@ -74,7 +91,8 @@ pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
         let retires_own = reported.contains_epoch(own.epoch);
         let is_awaited = retires_own && reported.awaits(&node.context.config.name);
         let is_latest = node.seal.get_successor().is_none_or(|successor| reported.contains_epoch(successor));
-        if reported.is_formed() && (retires_own || !is_in_lineage(node, reported.history.epoch)) {
+        let is_final = reported.is_formed() && !is_yielding(node, report);
+        if is_final && (retires_own || !is_in_lineage(node, reported.history.epoch)) {
             update_seal(node, |seal| seal.record_if_formed(reported));
             is_superseded = true;
         } else if is_awaited && is_latest && node.writes.is_wal_abandoned() {
@@ -101,20 +119,20 @@ pub(crate) fn observe_epochs(node: &mut Node, report: &Report) {
 }
 
 /// Seals a restarted node that no leader has confirmed, if an epoch that its own has retired was serving when it returned, with
-/// writes that it lacks. Its recovery may have been abandoned, and only an operator knows which side has the clients.
-pub(crate) fn seal_beside_serving_rival(node: &mut Node) {
-    let forks = &node.group.get_log_end_membership().forks;
-    let rival = node.context.peers.get_recent_reports().find(|(_, report)| {
-        let fork = forks.iter().find(|fork| fork.history == report.log_end.0);
-        fork.zip(report.served_log_end).is_some_and(|(fork, end)| end > fork.last)
+/// writes that it lacks. Its recovery may have been abandoned. If that epoch `was_unused`, and the rival has seen it and goes on
+/// serving, the seal counts it as never formed. Otherwise only an operator knows which side has the clients.
+pub(crate) fn seal_beside_serving_rival(node: &mut Node, was_unused: bool) {
+    let logged = Arc::clone(node.group.get_log_end_membership());
+    let rival =
+        node.context.peers.get_recent_reports().find(|(_, report)| report.has_served_past(&logged.forks));
+    let Some((name, rival)) = rival else { return };
+    tracing::warn!(
+        "{name} was serving an epoch that this node's has retired, and holds writes that this node lacks"
+    );
+    let is_given_up = was_unused && rival.knows_boot && rival.seal.is_none();
+    update_seal(node, |seal| {
+        seal.formed_histories.retain(|history| !is_given_up || *history != logged.history)
     });
-    if let Some((name, _)) = rival {
-        tracing::warn!(
-            "{name} was serving an epoch that this node's has retired, and holds writes that this node lacks; \
-             run `curlew recover --accept-data-loss --from NAME` with a member of the side that is to continue"
-        );
-        update_seal(node, |_| {});
-    }
 }
 
 /// Ends the seal once this node is in its successor, unless that leaves a formed epoch unretired.

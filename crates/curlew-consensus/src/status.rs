@@ -155,7 +155,13 @@ fn explain_seal(node: &Node, seal: &Seal) -> String {
     let reason = format!(
         "sealed, because {cause}; `curlew member readmit {name}` keeps its files, and lets it rejoin"
     );
+    let parent = logged.forks.last().map(|fork| fork.history);
     match find_serving_membership(node) {
+        Some(serving) if node.has_unused_epoch() && parent == Some(serving.history) => {
+            "sealed, because its recovery has no write, and the members that it left out have served on with all its data; \
+             empty its data directory, and start it again"
+                .to_owned()
+        }
         Some(serving) if serving.members.contains_key(name) => reason,
         Some(_) => format!("{reason} after `curlew member add`, since the cluster no longer lists it"),
         None => format!("{reason} once it reaches a leader; if no epoch has one, run `{RECOVER_COMMAND}`"),

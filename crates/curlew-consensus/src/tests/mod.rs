@@ -1,5 +1,6 @@
 //! Tests that run whole clusters of [`crate::Consensus`] on simulated disks and a simulated network.
 
+mod abandoned_recoveries;
 mod administration;
 mod cluster;
 mod damaged_logs;

@@ -87,63 +87,6 @@ fn recovery_is_final_whichever_side_writes_restarts_or_is_recovered_again() {
 }
 
 #[test]
-fn stopped_recovery_serves_nobody_when_it_returns_to_a_majority_that_has_written() {
-    for has_new_writes in [false, true] {
-        let (mut cluster, nodes @ [abandoned, a, b]) = recover_beside_majority();
-        commit_on(&mut cluster, &[abandoned], usize::from(has_new_writes));
-        cluster.kill(abandoned);
-        cluster.heal();
-        commit_on(&mut cluster, &[a, b], 5);
-        let last_seq = cluster.get_process(a).state.last_seq;
-        // A crash just after the first contact does not hide the rival.
-        cluster.nodes[abandoned].sync_latency = seconds(1);
-        for duration in [milliseconds(100), seconds(10), seconds(10)] {
-            cluster.restart(abandoned);
-            assert!(!cluster.run_until(duration, |cluster| cluster.is_ready(abandoned)));
-            cluster.nodes[abandoned].sync_latency = milliseconds(1);
-        }
-        wait_until_sealed(&mut cluster, &nodes);
-
-        assert!(matches!(run_recovery(&mut cluster, abandoned, &[]), Err(AdminError::EpochsDiverged(_))));
-        let id = start_recovery(&mut cluster, abandoned, &[], Some(a));
-        assert_eq!(cluster.wait_for_admin(id), Ok(()));
-        cluster.wait_until_converged();
-        assert_eq!(cluster.get_process(abandoned).state.last_seq, last_seq);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: an abandoned recovery stops the majority")]
-fn majority_keeps_serving_when_an_unused_recovery_returns() {
-    let (mut cluster, [abandoned, a, b]) = recover_beside_majority();
-    cluster.kill(abandoned);
-    cluster.heal();
-    commit_on(&mut cluster, &[a, b], 5);
-    cluster.restart(abandoned);
-    let has_stopped = cluster.run_until(seconds(10), |cluster| !cluster.is_ready(a));
-    assert!(!has_stopped, "known issue: an abandoned recovery stops the majority");
-}
-
-/// No node can tell this from a recovery that is in use.
-#[test]
-#[should_panic(expected = "known issue: an abandoned recovery replaces a cluster that was down")]
-fn unused_recovery_that_starts_first_does_not_replace_a_majority_that_has_written() {
-    let (mut cluster, [abandoned, a, b]) = recover_beside_majority();
-    cluster.kill(abandoned);
-    cluster.heal();
-    commit_on(&mut cluster, &[a, b], 5);
-    [a, b].into_iter().for_each(|index| cluster.kill(index));
-    for index in [abandoned, a, b] {
-        cluster.restart(index);
-        cluster.run_for(seconds(5));
-    }
-    assert!(
-        !cluster.is_ready(abandoned),
-        "known issue: an abandoned recovery replaces a cluster that was down"
-    );
-}
-
-#[test]
 fn recovery_that_has_sealed_a_serving_majority_restarts_without_an_operator() {
     let (mut cluster, [recovered, a, b]) = recover_beside_majority();
     commit_on(&mut cluster, &[a, b], 5);

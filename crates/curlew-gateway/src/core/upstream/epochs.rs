@@ -79,7 +79,8 @@ impl FollowedEpoch {
             self.shared.store.as_ref().and_then(|store| store.get_initial_lineage(status.lineage.cluster_id));
         let served = self.lineage.iter().chain(stored).find(|served| lacks_epoch(&status.lineage, served))?;
         Some(format!(
-            "the gateway has served epoch {}, which the epoch of {} has not retired",
+            "the gateway has served epoch {}, which the epoch of {} has not retired; if that recovery was abandoned, \
+             delete the gateway's file node-gateway-*.json, and restart it",
             served.epoch, status.node.name
         ))
     }

@@ -1,0 +1,134 @@
+//! The node of a recovery is stopped, and later returns to the majority that the recovery left out.
+
+use super::cluster::{Cluster, milliseconds, seconds};
+use super::disk_faults::{get_reason, start_cluster, wipe};
+use super::operator::{
+    list_sealed, readmit_member, recover_on, run_recovery, start_recovery, wait_until_sealed,
+};
+use super::sealing::{commit_on, recover_beside_majority};
+use crate::AdminError;
+
+/// Stops the `abandoned` node, heals the network, and lets `majority` write.
+fn abandon_recovery(cluster: &mut Cluster, abandoned: usize, majority: &[usize]) {
+    cluster.kill(abandoned);
+    cluster.heal();
+    commit_on(cluster, majority, 5);
+}
+
+/// Restarts `abandoned` three times, and checks that `is_violated` never holds.
+#[track_caller]
+fn check_restarts(cluster: &mut Cluster, abandoned: usize, is_violated: impl Fn(&Cluster) -> bool) {
+    // The first crash follows the first contact, and precedes the sync of the seal.
+    cluster.nodes[abandoned].sync_latency = seconds(1);
+    for duration in [milliseconds(100), seconds(10), seconds(10)] {
+        cluster.restart(abandoned);
+        assert!(!cluster.run_until(duration, &is_violated), "{}", cluster.describe());
+        cluster.nodes[abandoned].sync_latency = milliseconds(1);
+    }
+}
+
+/// Checks that nobody serves once `abandoned` has returned, until a recovery from `source` keeps all of its records.
+#[track_caller]
+fn check_operator_decides(cluster: &mut Cluster, abandoned: usize, source: usize) {
+    let last_seq = cluster.get_process(source).state.last_seq;
+    check_restarts(cluster, abandoned, |cluster| cluster.is_ready(abandoned));
+    wait_until_sealed(cluster, &[0, 1, 2]);
+    assert!(matches!(run_recovery(cluster, abandoned, &[]), Err(AdminError::EpochsDiverged(_))));
+    let id = start_recovery(cluster, abandoned, &[], Some(source));
+    assert_eq!(cluster.wait_for_admin(id), Ok(()));
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_process(abandoned).state.last_seq, last_seq);
+}
+
+/// Returns a cluster whose first node has given up its unused recovery.
+fn start_cluster_with_unused_recovery() -> (Cluster, [usize; 3]) {
+    let (mut cluster, nodes @ [abandoned, a, b]) = recover_beside_majority();
+    abandon_recovery(&mut cluster, abandoned, &[a, b]);
+    cluster.restart(abandoned);
+    wait_until_sealed(&mut cluster, &[abandoned]);
+    (cluster, nodes)
+}
+
+#[test]
+fn both_sides_stop_when_a_recovery_with_a_write_returns_to_a_majority_that_has_written() {
+    let (mut cluster, [abandoned, a, b]) = recover_beside_majority();
+    commit_on(&mut cluster, &[abandoned], 1);
+    abandon_recovery(&mut cluster, abandoned, &[a, b]);
+    check_operator_decides(&mut cluster, abandoned, a);
+}
+
+#[test]
+fn both_sides_stop_when_a_returning_recovery_has_committed_entries_that_the_majority_replaced() {
+    let (mut cluster, [abandoned, a, b]) = start_cluster();
+    cluster.isolate(&[abandoned]);
+    cluster.propose(abandoned).unwrap();
+    recover_on(&mut cluster, abandoned);
+    abandon_recovery(&mut cluster, abandoned, &[a, b]);
+    check_operator_decides(&mut cluster, abandoned, a);
+}
+
+#[test]
+fn majority_keeps_serving_when_an_unused_recovery_returns() {
+    let (mut cluster, [abandoned, a, b]) = recover_beside_majority();
+    let epoch = cluster.get_epoch(a);
+    abandon_recovery(&mut cluster, abandoned, &[a, b]);
+    check_restarts(&mut cluster, abandoned, |cluster| {
+        cluster.is_ready(abandoned) || !cluster.is_ready(a) || !cluster.is_ready(b)
+    });
+    assert!(get_reason(&cluster, abandoned).contains("empty its data directory"));
+    wipe(&mut cluster, abandoned);
+    cluster.wait_until_converged();
+    assert_eq!(cluster.get_epoch(abandoned), epoch);
+}
+
+#[test]
+fn majority_restarts_beside_a_recovery_that_was_given_up() {
+    let (mut cluster, [abandoned, a, b]) = start_cluster_with_unused_recovery();
+    [a, b].into_iter().for_each(|index| cluster.restart(index));
+    commit_on(&mut cluster, &[a, b], 1);
+    assert_eq!(list_sealed(&cluster), [abandoned]);
+}
+
+#[test]
+fn wiped_member_rejoins_the_majority_beside_a_recovery_that_was_given_up() {
+    let (mut cluster, [abandoned, majority @ ..]) = recover_beside_majority::<5>();
+    abandon_recovery(&mut cluster, abandoned, &majority);
+    cluster.restart(abandoned);
+    wait_until_sealed(&mut cluster, &[abandoned]);
+    wipe(&mut cluster, majority[0]);
+    cluster.wait_until("the wiped node votes", |cluster| cluster.is_ready(majority[0]));
+    assert_eq!(cluster.get_epoch(majority[0]), cluster.get_epoch(majority[1]));
+}
+
+#[test]
+fn crash_during_the_readmission_of_an_unused_recovery_does_not_stop_the_majority() {
+    for elapsed_ms in (0..200).step_by(8) {
+        let (mut cluster, [abandoned, a, _]) = start_cluster_with_unused_recovery();
+        let epoch = cluster.get_epoch(a);
+        cluster.nodes[abandoned].sync_latency = milliseconds(10);
+        readmit_member(&mut cluster, a, abandoned).unwrap();
+        cluster.run_for(milliseconds(elapsed_ms));
+        cluster.restart(abandoned);
+        cluster.wait_until_converged();
+        assert_eq!(cluster.get_epoch(abandoned), epoch);
+    }
+}
+
+/// No node can tell this from a recovery that is in use.
+#[test]
+#[should_panic(expected = "known issue: an abandoned recovery replaces a cluster that was down")]
+fn unused_recovery_that_starts_first_does_not_replace_a_majority_that_has_written() {
+    let (mut cluster, [abandoned, a, b]) = recover_beside_majority();
+    cluster.kill(abandoned);
+    cluster.heal();
+    commit_on(&mut cluster, &[a, b], 5);
+    [a, b].into_iter().for_each(|index| cluster.kill(index));
+    for index in [abandoned, a, b] {
+        cluster.restart(index);
+        cluster.run_for(seconds(5));
+    }
+    assert!(
+        !cluster.is_ready(abandoned),
+        "known issue: an abandoned recovery replaces a cluster that was down"
+    );
+}
