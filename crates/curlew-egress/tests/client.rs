@@ -3,9 +3,9 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc::{Receiver, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use curlew_egress::{AddressGuard, EgressClient, EgressConfig, parse_network};
+use curlew_egress::{AddressGuard, EgressClient, EgressConfig, SendDeadline, parse_network};
 use curlew_types::http::{AttemptOutcome, OutboundRequest, find_header};
 use curlew_types::limits::MAX_HTTP_BODY_BYTES;
 
@@ -29,15 +29,13 @@ fn start_server(respond: fn(&mut TcpStream) -> std::io::Result<()>) -> (u16, Rec
     (port, receiver)
 }
 
-fn start_client(allowed_networks: &[&str]) -> EgressClient {
+fn create_config(allowed_networks: &[&str]) -> EgressConfig {
     let guard = AddressGuard::new(allowed_networks.iter().map(|text| parse_network(text).unwrap()).collect());
-    EgressClient::start(EgressConfig {
-        guard,
-        thread_count: 2,
-        max_socket_count: 128,
-        descriptor_limit: usize::MAX,
-    })
-    .unwrap()
+    EgressConfig { guard, thread_count: 2, max_socket_count: 128, descriptor_limit: usize::MAX }
+}
+
+fn start_client(allowed_networks: &[&str]) -> EgressClient {
+    EgressClient::start(create_config(allowed_networks)).unwrap()
 }
 
 fn start_request(client: &EgressClient, origin: &str, timeout: Duration) -> Receiver<AttemptOutcome> {
@@ -191,4 +189,34 @@ fn an_answered_request_does_not_time_out_behind_other_large_responses() {
         matches!(outcome, AttemptOutcome::Answered(_)),
         "known issue: the wait for a large body's permit counts against the timeout: {outcome:?}"
     );
+}
+
+#[test]
+fn an_attempt_without_a_connection_at_the_deadline_sends_nothing() {
+    let ((port, heads), deadline) = (start_server(write_largest_response), SendDeadline::default());
+    let client = EgressClient::start_with_deadline(create_config(&["127.0.0.1"]), deadline.clone()).unwrap();
+    let fetch_outcome =
+        || start_request(&client, &format!("http://127.0.0.1:{port}"), LONG_TIMEOUT).recv().unwrap();
+    deadline.set_time(Instant::now() - Duration::from_millis(1));
+    assert_eq!(fetch_outcome(), AttemptOutcome::Abandoned);
+    deadline.set_time(Instant::now() + LONG_TIMEOUT);
+    assert!(matches!(fetch_outcome(), AttemptOutcome::Answered(_)));
+    assert_eq!(heads.try_iter().count(), 1);
+}
+
+#[test]
+fn a_cancellation_reports_which_requests_may_have_arrived_and_closes_their_connections() {
+    let (listener, client) = (TcpListener::bind("127.0.0.1:0").unwrap(), start_client(&["127.0.0.1"]));
+    // The listener answers no TLS handshake.
+    let [(sent, mut stream), (unsent, _stream)] = ["http", "https"].map(|scheme| {
+        let outcome =
+            start_request(&client, &format!("{scheme}://{}", listener.local_addr().unwrap()), LONG_TIMEOUT);
+        let (stream, _) = listener.accept().unwrap();
+        stream.peek(&mut [0]).unwrap();
+        (outcome, stream)
+    });
+    client.cancel_attempts();
+    assert!(matches!(sent.try_recv(), Ok(AttemptOutcome::Unanswered(_))));
+    assert_eq!(unsent.try_recv(), Ok(AttemptOutcome::Abandoned));
+    _ = wait_for_close(&mut stream);
 }

@@ -112,3 +112,16 @@ fn a_deposed_leader_abandons_an_attempt_whose_request_is_unsent() {
         stream.read_to_end(&mut Vec::new()).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
     assert!(!is_open, "a deposed leader continues an attempt after its handler");
 }
+
+#[test]
+fn a_leader_that_is_removed_forwards_its_response() {
+    let ((mut cluster, admin), origin) = (start_with_one_attempt(3), Origin::start());
+    let leader_index = cluster.wait_for_leader().unwrap();
+    admin.call("schedule", json!({ "topic": "a", "url": origin.url }));
+    let request = origin.take_request();
+    run_command(&cluster, &["member", "remove", cluster.nodes()[leader_index].name()]);
+    std::thread::sleep(HOLD_DURATION);
+    request.respond(200, "");
+    let note = wait_for_notes(&admin.with_url(&cluster.urls()[(leader_index + 1) % 3]), "a", 1);
+    assert_eq!(note["status"], 200, "{note}");
+}
