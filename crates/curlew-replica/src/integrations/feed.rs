@@ -59,6 +59,8 @@ impl IntegrationFeed {
         outbox: &mut Outbox,
     ) {
         let may_forward = version.get_cluster_version() >= ClusterVersion::SECOND;
+        // A removed node follows no leader, but stays connected to the one that removed it.
+        let leader = leader.or(self.succession.leader.as_ref());
         let succession = Succession {
             leader: leader.filter(|leader| may_forward || *leader == name).cloned(),
             is_possible: may_forward && members.iter().any(|member| member.voter && member.name != *name),
