@@ -114,6 +114,19 @@ fn crash_during_the_readmission_of_an_unused_recovery_does_not_stop_the_majority
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: an abandoned recovery of two nodes stops the majority")]
+fn majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns() {
+    let (mut cluster, [majority @ .., first, second]) = start_cluster::<5>();
+    cluster.isolate(&[first, second]);
+    recover_on(&mut cluster, first);
+    cluster.kill(second);
+    abandon_recovery(&mut cluster, first, &majority);
+    [first, second].into_iter().for_each(|index| cluster.restart(index));
+    let has_stopped = cluster.run_until(seconds(10), |cluster| !cluster.is_ready(majority[0]));
+    assert!(!has_stopped, "known issue: an abandoned recovery of two nodes stops the majority");
+}
+
 /// No node can tell this from a recovery that is in use.
 #[test]
 #[should_panic(expected = "known issue: an abandoned recovery replaces a cluster that was down")]
