@@ -2,19 +2,27 @@
 
 use std::sync::Arc;
 
-use curlew_types::{Auth, Name, Presence};
+use curlew_types::{Auth, Catalog, Name, Presence};
 use serde::{Deserialize, Serialize};
 
 /// The changes in one [`PresenceReport`]. A node may have to verify the token of each.
 pub const MAX_CHANGES_PER_REPORT: usize = 512;
 
 /// What the leader wants reported. It follows each of its statuses while the application declares a presence.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PresenceRequest {
     /// A random number that changes whenever the leader starts anew, and so needs the full lists.
     pub generation: u64,
     /// The declarations, with their export names.
     pub presences: Vec<(Name, Presence)>,
+}
+
+impl PresenceRequest {
+    /// Creates the request for the presences of `catalog`.
+    pub fn new(generation: u64, catalog: &Catalog) -> Self {
+        let presences = catalog.list_presences().map(|(name, presence)| (name.clone(), presence.clone()));
+        Self { generation, presences: presences.collect() }
+    }
 }
 
 /// Names one list of a shard. Its next list replaces it, on whichever link that arrives.
@@ -35,6 +43,9 @@ pub struct PresenceReport {
     pub list: ListId,
     /// Each with the index of its declaration in the request.
     pub changes: Vec<(u8, PresenceChange)>,
+    /// For how long the shard has had more changes than it could report. The leader extends grace periods by that.
+    #[serde(default)]
+    pub backlog_ms: u64,
 }
 
 /// One change of a list.
@@ -46,7 +57,7 @@ pub enum PresenceChange {
     Disconnected(Arc<str>),
     /// The same, but the gateway ended it for a reason of its own, so the client is about to reconnect.
     Evicted(Arc<str>),
-    /// A node's replacement for a `Connected` whose token it cannot verify yet. It keeps an online subject online, and
-    /// has no effect on an offline one.
+    /// A node's replacement for a `Connected` whose token it cannot verify yet. It extends an online subject's grace period,
+    /// and has no effect on an offline one.
     Unverified(Arc<str>),
 }

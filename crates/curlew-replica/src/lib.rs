@@ -65,8 +65,8 @@ pub use executor::{
 pub use export::{read_row_page, summarize_tables};
 pub use inspector::{Inspector, InspectorInput};
 pub use integrations::{
-    EgressCommand, HandoverMessage, Integrations, IntegrationsInput, OutboundAttempt, ShutdownStep,
-    is_presence_retried,
+    EgressCommand, HandoverMessage, Integrations, IntegrationsInput, OutboundAttempt, PresenceCall,
+    PresenceTracker, ShutdownStep,
 };
 pub use link_receiver::LinkReceiver;
 pub use log_page::LogQuery;

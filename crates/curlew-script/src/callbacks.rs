@@ -9,8 +9,8 @@ use curlew_types::http::{
 };
 use curlew_types::internal_calls::{
     BuiltRequest, CLAIM_ATTEMPTS_PROCEDURE, EXPIRE_RATE_WINDOWS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE,
-    FinishArguments, PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE, VERIFY_REQUEST_PROCEDURE,
-    decode_arguments, encode_result,
+    FinishArguments, PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE, SetPresenceArguments,
+    VERIFY_REQUEST_PROCEDURE, decode_arguments, encode_result,
 };
 use curlew_types::limits::MAX_HTTP_HEAD_BYTES;
 use curlew_types::{
@@ -79,9 +79,12 @@ impl InternalCall<'_, '_> {
             (FINISH_ATTEMPT_PROCEDURE, _) => {
                 _ = self.transaction.finish_attempt(decode_arguments(arguments)?, false)?
             }
-            (SET_PRESENCE_PROCEDURE, _) => {
-                _ = self.transaction.set_presence(&decode_arguments(arguments)?)?
-            }
+            (SET_PRESENCE_PROCEDURE, _) => match decode_arguments(arguments)? {
+                SetPresenceArguments::Change(change) => _ = self.transaction.set_presence(&change)?,
+                SetPresenceArguments::Transfer { start } => {
+                    return Ok(encode_result(&self.transaction.transfer_subjects(&start)?));
+                }
+            },
             (EXPIRE_RATE_WINDOWS_PROCEDURE, _) => self.transaction.expire_rate_windows()?,
             _ => return Err(create_unknown_error(name)),
         }

@@ -14,7 +14,7 @@ pub enum BuiltinTable {
     ActionQueue = 56,
     /// The id of a claimed attempt to its action and its task's key.
     ActionClaims = 57,
-    /// A presence's name, a zero byte, and a subject that is online.
+    /// A presence's name, a zero byte, and a subject, to its state unless it is offline.
     OnlineSubjects = 58,
     /// A mutation's name, a zero byte and a subject, to the end of its window and its calls in it.
     RateWindows = 59,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
-use curlew_protocol::presence::PresenceChange;
 use curlew_types::{CallError, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
@@ -59,7 +58,7 @@ pub(super) fn disconnect(shard: &mut ShardState, id: ConnectionId, reason: Disco
         shard.statistics.count_disconnection(reason.as_str());
     }
     if !matches!(reason, DisconnectReason::HeartbeatTimeout | DisconnectReason::SlowConsumer) {
-        shard.presence.remove_connection(id, PresenceChange::Evicted);
+        shard.presence.remove_connection(shard.now, id, true);
     }
     outbox::send_frame(shard, id, &reason.to_frame());
     close_with_code(shard, id, CloseCode::Away);
@@ -84,8 +83,9 @@ fn begin_closing(shard: &mut ShardState, id: ConnectionId) {
     release_rooms(shard, id);
     shard.watches.remove_connection(id);
     shard.stream.remove_start_waiter(id);
+    // A client that follows an advice closes this connection itself, maybe before its new gateway has reported it.
+    shard.presence.remove_connection(shard.now, id, shard.moves.may_be_moving(id));
     shard.moves.remove_connection(id);
-    shard.presence.remove_connection(id, PresenceChange::Disconnected);
     let connection = &mut shard.connections[id];
     connection.phase = Phase::Closing;
     (connection.reader, connection.input_reservation) = Default::default();

@@ -6,6 +6,7 @@ use curlew_protocol::flow_control::{Channel, Credits};
 use curlew_protocol::link::{LinkRequest, LinkResponse, STATUS_INTERVAL_MS};
 
 use super::output::{LinkId, Output};
+use super::presence::REPORT_CREDITS;
 use super::requests::Requester;
 use super::shard::ShardState;
 use super::{
@@ -60,6 +61,7 @@ pub(super) fn handle_link_response(
         LinkResponse::ReturnedCredits(Credits { channel: Channel::HotRooms, .. }) => {
             shard.flush_queue.hot_window.handle_probe_answer(now, link)
         }
+        LinkResponse::ReturnedCredits(REPORT_CREDITS) => shard.presence.acknowledge_report(link),
         LinkResponse::ReturnedCredits(credits) => {
             shard.request_windows.restore_credits(link, credits.size_bytes)
         }

@@ -128,6 +128,11 @@ impl Moves {
         }
     }
 
+    /// Returns whether connection `id` has got an advice that it has not declined, or the shard drains.
+    pub fn may_be_moving(&self, id: ConnectionId) -> bool {
+        self.is_draining || self.advices.get(&id).is_some_and(|advice| advice.send_at.is_none())
+    }
+
     pub fn is_draining(&self) -> bool {
         self.is_draining
     }

@@ -4,17 +4,23 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_protocol::flow_control::{Channel, Credits};
 use curlew_protocol::link::LinkRequest;
 use curlew_protocol::presence::{
     ListId, MAX_CHANGES_PER_REPORT, PresenceChange, PresenceReport, PresenceRequest,
 };
 use curlew_types::Auth;
+use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
 use slotmap::SecondaryMap;
 
 use super::{ConnectionId, LinkId, Output};
 
 /// A leader repeats its request ten times a second, so a shard reports up to 40,000 subjects a second.
-const MAX_REPORTS_PER_REQUEST: usize = 8;
+const MAX_CHANGES_PER_REQUEST: usize = 8 * MAX_CHANGES_PER_REPORT;
+/// The tokens in one report to a node that verifies them. The link's calls wait meanwhile, for up to 4 ms a token.
+const MAX_TOKENS_PER_REPORT: usize = 64;
+/// They follow each report, and the next report waits until they return. No other credits have the size 0.
+pub(super) const REPORT_CREDITS: Credits = Credits { channel: Channel::Requests, size_bytes: 0 };
 /// The least time between two reports that are not full.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 /// Without a request for this long, the application no longer declares a presence, or no leader is in reach.
@@ -26,6 +32,8 @@ pub(super) struct PresenceReporter {
     last_id: ListId,
     /// Whether nodes verify the gateway's tokens, and so need the claims.
     sends_claims: bool,
+    /// The link that has not returned the [`REPORT_CREDITS`] of the last report.
+    awaited_link: Option<LinkId>,
     list: Option<Box<SubjectList>>,
 }
 
@@ -35,17 +43,26 @@ struct SubjectList {
     request: Arc<PresenceRequest>,
     requested_at: Duration,
     reported_at: Option<Duration>,
-    allowed_report_count: usize,
+    allowed_change_count: usize,
     /// The identity under which each listed connection counts.
     connections: SecondaryMap<ConnectionId, Arc<Auth>>,
     /// By a declaration's index and a subject. Never iterated, so its order cannot affect behaviour.
-    connection_counts: HashMap<(u8, Arc<str>), u32>,
+    listings: HashMap<(u8, Arc<str>), Listing>,
     unsent: VecDeque<(u8, PresenceChange)>,
+    /// The first of the reports in a row that have left changes in `unsent`.
+    backlog_started_at: Option<Duration>,
     /// When to report these subjects again. The set is never iterated.
     retry: Option<(Duration, HashSet<Arc<str>>)>,
 }
 
-/// Returns the keys of [`SubjectList::connection_counts`] under which `auth` counts.
+#[derive(Default)]
+struct Listing {
+    connection_count: u32,
+    /// Until then, the client of a connection that has ended is expected to connect again.
+    reconnection_deadline: Duration,
+}
+
+/// Returns the keys of [`SubjectList::listings`] under which `auth` counts.
 fn list_keys<'a>(request: &'a PresenceRequest, auth: &'a Auth) -> impl Iterator<Item = (u8, Arc<str>)> + 'a {
     let presences =
         (0..).zip(&request.presences).filter(|(_, (_, presence))| presence.includes_roles(&auth.roles));
@@ -65,7 +82,7 @@ fn create_connected_change(auth: &Auth, sends_claims: bool) -> PresenceChange {
 impl PresenceReporter {
     /// Creates the reporter of the shard with the random `shard_id`.
     pub fn new(shard_id: u64, sends_claims: bool) -> Self {
-        Self { last_id: ListId { shard_id, number: 0 }, sends_claims, list: None }
+        Self { last_id: ListId { shard_id, number: 0 }, sends_claims, awaited_link: None, list: None }
     }
 
     /// Handles the `request` of the leader's `link`. If either is new, it starts a list of the open `connections`.
@@ -79,7 +96,7 @@ impl PresenceReporter {
         if let Some(list) = &mut self.list
             && (list.link, list.request.generation) == (link, request.generation)
         {
-            (list.requested_at, list.allowed_report_count) = (now, MAX_REPORTS_PER_REQUEST);
+            (list.requested_at, list.allowed_change_count) = (now, MAX_CHANGES_PER_REQUEST);
             return list.queue_due_retries(now, self.sends_claims);
         }
         self.last_id.number += 1;
@@ -88,10 +105,11 @@ impl PresenceReporter {
             request,
             requested_at: now,
             reported_at: None,
-            allowed_report_count: MAX_REPORTS_PER_REQUEST,
+            allowed_change_count: MAX_CHANGES_PER_REQUEST,
             connections: SecondaryMap::new(),
-            connection_counts: HashMap::new(),
+            listings: HashMap::new(),
             unsent: VecDeque::new(),
+            backlog_started_at: None,
             retry: None,
         }));
         connections.for_each(|(id, auth)| self.set_identity(id, auth));
@@ -103,10 +121,10 @@ impl PresenceReporter {
         for key in list_keys(&list.request, auth) {
             // It is reported even if the subject is listed, because a node may have refused the earlier token.
             list.unsent.push_back((key.0, create_connected_change(auth, self.sends_claims)));
-            *list.connection_counts.entry(key).or_default() += 1;
+            list.listings.entry(key).or_default().connection_count += 1;
         }
         if let Some(previous) = list.connections.insert(id, Arc::clone(auth)) {
-            list.release_identity(&previous, PresenceChange::Disconnected);
+            list.release_identity(list.requested_at, &previous, false);
         }
     }
 
@@ -117,36 +135,70 @@ impl PresenceReporter {
         }
     }
 
-    /// Notes that connection `id` has ended. `create_change` reports that if it was its subject's last.
-    pub fn remove_connection(&mut self, id: ConnectionId, create_change: fn(Arc<str>) -> PresenceChange) {
+    /// Notes that connection `id` has ended. With `is_evicted`, its client is expected to connect again.
+    pub fn remove_connection(&mut self, now: Duration, id: ConnectionId, is_evicted: bool) {
         if let Some(list) = &mut self.list
             && let Some(auth) = list.connections.remove(id)
         {
-            list.release_identity(&auth, create_change);
+            list.release_identity(now, &auth, is_evicted);
         }
+    }
+
+    /// Notes that `link` has returned [`REPORT_CREDITS`].
+    pub fn acknowledge_report(&mut self, link: LinkId) {
+        self.awaited_link.take_if(|awaited_link| *awaited_link == link);
     }
 
     /// Returns the next report, while its link is `leader_link`. What it holds back follows the leader's next request.
     pub fn take_report(&mut self, now: Duration, leader_link: Option<LinkId>) -> Option<Output> {
         self.list.take_if(|list| list.requested_at + REQUEST_TIMEOUT <= now);
-        let list = self
-            .list
-            .as_mut()
-            .filter(|list| list.allowed_report_count > 0 && Some(list.link) == leader_link)?;
+        let list = self.list.as_mut().filter(|list| {
+            list.allowed_change_count > 0
+                && Some(list.link) == leader_link
+                && self.awaited_link != leader_link
+        })?;
         // Even an empty list must replace the shard's previous one.
         let is_due = list
             .reported_at
             .is_none_or(|reported_at| reported_at + REPORT_INTERVAL <= now && !list.unsent.is_empty());
-        (is_due || list.unsent.len() >= MAX_CHANGES_PER_REPORT).then(|| {
-            (list.reported_at, list.allowed_report_count) = (Some(now), list.allowed_report_count - 1);
-            let changes = list.unsent.drain(..list.unsent.len().min(MAX_CHANGES_PER_REPORT)).collect();
-            let report = PresenceReport { generation: list.request.generation, list: self.last_id, changes };
-            Output::Send { link: list.link, requests: vec![LinkRequest::Presence(report)] }
-        })
+        (is_due || list.backlog_started_at.is_some() || list.unsent.len() >= MAX_CHANGES_PER_REPORT).then(
+            || {
+                (list.reported_at, self.awaited_link) = (Some(now), leader_link);
+                let changes = list.take_changes(self.sends_claims);
+                list.backlog_started_at =
+                    (!list.unsent.is_empty()).then(|| list.backlog_started_at.unwrap_or(now));
+                let backlog_ms =
+                    list.backlog_started_at.map_or(0, |started_at| (now - started_at).as_millis() as u64);
+                let report = PresenceReport {
+                    generation: list.request.generation,
+                    list: self.last_id,
+                    changes,
+                    backlog_ms,
+                };
+                let requests = vec![LinkRequest::Presence(report), LinkRequest::SpentCredits(REPORT_CREDITS)];
+                Output::Send { link: list.link, requests }
+            },
+        )
     }
 }
 
 impl SubjectList {
+    /// Removes the changes of the next report.
+    fn take_changes(&mut self, sends_claims: bool) -> Vec<(u8, PresenceChange)> {
+        let mut token_count = 0;
+        let fitting_changes = self
+            .unsent
+            .iter()
+            .take(MAX_CHANGES_PER_REPORT.min(self.allowed_change_count))
+            .take_while(|(_, change)| {
+                token_count += usize::from(sends_claims && matches!(change, PresenceChange::Connected(_)));
+                token_count <= MAX_TOKENS_PER_REPORT
+            });
+        let change_count = fitting_changes.count();
+        self.allowed_change_count -= change_count;
+        self.unsent.drain(..change_count).collect()
+    }
+
     fn queue_due_retries(&mut self, now: Duration, sends_claims: bool) {
         let Some((_, subjects)) = self.retry.take_if(|(retry_at, _)| *retry_at <= now) else { return };
         for auth in self.connections.values() {
@@ -155,14 +207,65 @@ impl SubjectList {
         }
     }
 
-    fn release_identity(&mut self, auth: &Auth, create_change: fn(Arc<str>) -> PresenceChange) {
+    fn release_identity(&mut self, now: Duration, auth: &Auth, is_evicted: bool) {
         for key in list_keys(&self.request, auth) {
-            let count = self.connection_counts.get_mut(&key).expect("a listed connection is counted");
-            *count -= 1;
-            if *count == 0 {
-                self.connection_counts.remove(&key);
+            let listing = self.listings.get_mut(&key).expect("a listed connection is counted");
+            listing.connection_count -= 1;
+            if is_evicted {
+                listing.reconnection_deadline = now + Duration::from_millis(MIN_RECONNECTION_GRACE_MS);
+            }
+            if listing.connection_count == 0 {
+                let expects_reconnection = now < listing.reconnection_deadline;
+                let create_change =
+                    if expects_reconnection { PresenceChange::Evicted } else { PresenceChange::Disconnected };
+                self.listings.remove(&key);
                 self.unsent.push_back((key.0, create_change(key.1)));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotmap::SlotMap;
+
+    use super::*;
+
+    const LINK: LinkId = LinkId(1);
+
+    /// Returns a reporter to a node that verifies tokens, with `connection_count` connections of one subject.
+    fn create_reporter(connection_count: usize) -> (PresenceReporter, Vec<ConnectionId>) {
+        let (mut reporter, mut connections) = (PresenceReporter::new(1, true), SlotMap::with_key());
+        let ids = Vec::from_iter((0..connection_count).map(|_| connections.insert(())));
+        let presences = vec![("drivers".into(), serde_json::from_str("{}").unwrap())];
+        let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
+        let request = Arc::new(PresenceRequest { generation: 1, presences });
+        reporter.handle_request(Duration::ZERO, LINK, request, ids.iter().map(|id| (*id, &auth)));
+        (reporter, ids)
+    }
+
+    #[test]
+    fn a_node_that_verifies_tokens_gets_few_at_a_time() {
+        let (mut reporter, _) = create_reporter(MAX_TOKENS_PER_REPORT + 1);
+        for expected_count in [MAX_TOKENS_PER_REPORT, 1] {
+            let Some(Output::Send { requests, .. }) = reporter.take_report(Duration::ZERO, Some(LINK)) else {
+                panic!("expected a report");
+            };
+            assert!(matches!(&requests[0], LinkRequest::Presence(it) if it.changes.len() == expected_count));
+            assert!(reporter.take_report(Duration::ZERO, Some(LINK)).is_none());
+            reporter.acknowledge_report(LINK);
+        }
+    }
+
+    #[test]
+    fn an_eviction_counts_for_the_last_connection_until_its_grace_period_ends() {
+        for (delay_s, expected) in
+            [(29, PresenceChange::Evicted("ann".into())), (30, PresenceChange::Disconnected("ann".into()))]
+        {
+            let (mut reporter, ids) = create_reporter(2);
+            reporter.remove_connection(Duration::ZERO, ids[0], true);
+            reporter.remove_connection(Duration::from_secs(delay_s), ids[1], false);
+            assert_eq!(reporter.list.unwrap().unsent.back(), Some(&(0, expected)));
         }
     }
 }

@@ -10,6 +10,7 @@ use curlew_protocol::watch_link::WatchRequest;
 use curlew_types::Auth;
 
 use super::output::{LinkId, Output};
+use super::presence::REPORT_CREDITS;
 use super::requests::measure_rooms;
 
 /// What a request counts apart from its identity, arguments and rooms.
@@ -113,6 +114,8 @@ fn measure_auth(auth: &Auth) -> usize {
 /// Returns about the encoded size of `request`, or 0 if it is a control message that overtakes the held ones.
 fn measure_request(request: &LinkRequest) -> usize {
     let variable_bytes = match request {
+        // They must not overtake their report.
+        LinkRequest::SpentCredits(REPORT_CREDITS) => 0,
         LinkRequest::SpentCredits(_)
         | LinkRequest::ReturnedCredits(_)
         | LinkRequest::Probe { .. }

@@ -85,6 +85,8 @@ pub struct Node {
 pub struct Cluster {
     /// What the gateway has reported, oldest first.
     pub presence_changes: Vec<PresenceChange>,
+    /// That of the last report.
+    pub presence_backlog_ms: u64,
     pub epoch: Epoch,
     /// The cluster time, which the model's driver advances.
     pub time_ms: u64,
@@ -116,6 +118,7 @@ impl Cluster {
             time_ms: 0,
             history_page_count: 0,
             presence_changes: Vec::new(),
+            presence_backlog_ms: 0,
             is_banned: false,
             continued_check: None,
             refuses_expired_calls: false,
@@ -313,6 +316,7 @@ impl NodeLink {
             }
             LinkRequest::RelayToLeader | LinkRequest::ReportLoad(_) => {}
             LinkRequest::Presence(report) => {
+                cluster.presence_backlog_ms = report.backlog_ms;
                 cluster.presence_changes.extend(report.changes.into_iter().map(|(_, change)| change))
             }
             LinkRequest::Watch(request) => self.watches.handle_request(cluster, request),

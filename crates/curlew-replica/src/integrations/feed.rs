@@ -31,16 +31,14 @@ impl IntegrationFeed {
     ) {
         let previous = self.leadership.take();
         self.leadership = term.filter(|_| version.has_integration_state()).map(|term| {
-            let presences = version.catalog().list_presences();
-            let presences =
-                Vec::from_iter(presences.map(|(name, presence)| (name.clone(), presence.clone())));
+            let request = PresenceRequest::new(0, version.catalog());
             let unchanged = (previous.as_ref().filter(|previous| previous.term == term))
                 .and_then(|previous| previous.presence.clone())
-                .filter(|request| request.presences == presences);
+                .filter(|previous| previous.presences == request.presences);
             let presence = unchanged.or_else(|| {
                 // A deploy may have dropped the presence of subjects that are online.
-                (!presences.is_empty() || version.count_online_subjects() > 0)
-                    .then(|| Arc::new(PresenceRequest { generation: random.random(), presences }))
+                (!request.presences.is_empty() || version.has_stored_subjects())
+                    .then(|| Arc::new(PresenceRequest { generation: random.random(), ..request }))
             });
             Leadership { term, presence }
         });

@@ -1,17 +1,13 @@
-//! The correct behaviour of presence and actions, where a known issue prevents it.
+//! The correct behaviour of actions, where a known issue prevents it.
 
-use curlew_protocol::presence::{ListId, PresenceChange};
 use curlew_state::{BatchId, Overlay, ScheduleOptions, State, StateConfig, Transaction, Version};
-use curlew_types::internal_calls::{PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE};
-use curlew_types::{ActionLimits, Auth, CallError, Payload, SystemCode, TaskId};
+use curlew_types::internal_calls::RequestArguments;
+use curlew_types::{ActionLimits, CallError, Payload, SystemCode, TaskId};
 
 use super::action_queue::ActionQueue;
 use super::*;
 use crate::tests::{EPOCH, START_MS, create_call, create_deploy_batch};
 
-const PRESENCE_SOURCE: &str = r#"
-    import { presence } from "@curlew/server";
-    export const drivers = presence({ graceMs: 1000, onOnline() {}, onOffline() {} });"#;
 const ACTION_SOURCE: &str = r#"
     import { action } from "@curlew/server";
     export const send = action({ retry: { maxAttempts: 1 }, request: () => ({ url: "http://localhost" }), handler() {} });"#;
@@ -67,10 +63,6 @@ impl TestState {
         });
     }
 
-    fn set_presence(&mut self, change: &PresenceArguments) {
-        self.commit_call(|transaction| _ = transaction.set_presence(change).unwrap());
-    }
-
     fn get_action_id(&mut self) -> TaskId {
         self.get_version().catalog().get_task("send").unwrap().id
     }
@@ -90,180 +82,6 @@ impl TestState {
         });
         self.queue_due_occurrence(START_MS);
     }
-}
-
-/// A new tracker of the subject `ann`.
-struct TrackerFixture {
-    state: TestState,
-    tracker: PresenceTracker,
-    calls: CallQueue,
-    now: Duration,
-}
-
-fn create_change(is_online: bool) -> PresenceArguments {
-    PresenceArguments { name: "drivers".into(), subject: "ann".into(), is_online }
-}
-
-fn create_online_state() -> TestState {
-    let mut state = TestState::from_source(PRESENCE_SOURCE);
-    state.set_presence(&create_change(true));
-    state
-}
-
-impl TrackerFixture {
-    fn new(mut state: TestState) -> Self {
-        let version = state.get_version();
-        let presences =
-            version.catalog().list_presences().map(|(name, presence)| (name.clone(), presence.clone()));
-        let request = Arc::new(PresenceRequest { generation: 1, presences: presences.collect() });
-        let tracker = PresenceTracker::new(Duration::ZERO, request);
-        Self { state, tracker, calls: CallQueue::new([0; 32]), now: Duration::ZERO }
-    }
-
-    fn report_change(&mut self, link: u64, change: PresenceChange) {
-        let list = ListId { shard_id: link, number: 1 };
-        let report = PresenceReport { generation: 1, list, changes: vec![(0, change)] };
-        self.tracker.handle_report(self.now, Some(&self.state.get_version()), LinkId(link), report);
-    }
-
-    fn connect_subject(&mut self, link: u64) {
-        let auth = Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS };
-        self.report_change(link, PresenceChange::Connected(Arc::new(auth)));
-    }
-
-    /// Runs the tracker for `duration_s`. Each callback fails with `error`, if there is one. Returns the procedures of
-    /// the changes that have committed.
-    fn run_tracker(&mut self, duration_s: u64, error: Option<CallError>) -> Vec<String> {
-        let mut procedures = Vec::new();
-        for _ in 0..duration_s * 10 {
-            self.now += Duration::from_millis(100);
-            self.tracker.commit_changes(self.now, &self.state.get_version(), &mut self.calls);
-            for (procedure, purpose) in self.calls.take_unsent_calls() {
-                let Purpose::Presence(_, call) = purpose else { unreachable!() };
-                let reply = match (&call, &error) {
-                    (PresenceCall::Barrier, _) => Ok(()),
-                    (_, Some(error)) if *procedure != *SET_PRESENCE_PROCEDURE => Err(error.clone()),
-                    (PresenceCall::Change(change), _) => {
-                        self.state.set_presence(change);
-                        procedures.push(procedure.to_string());
-                        Ok(())
-                    }
-                };
-                self.tracker.handle_reply(
-                    self.now,
-                    call,
-                    reply.map(|()| (Payload::NULL, None)),
-                    &mut self.calls,
-                );
-            }
-        }
-        procedures
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a connected subject stays offline after a deploy")]
-fn a_connected_subject_goes_online_again_after_a_late_call_of_the_previous_tracker() {
-    let mut fixture = TrackerFixture::new(create_online_state());
-    fixture.connect_subject(1);
-    assert!(fixture.run_tracker(1, None).is_empty());
-    // The tracker from before the deploy has made this call, and the new one's barrier has overtaken it.
-    fixture.state.set_presence(&create_change(false));
-    let procedures = fixture.run_tracker(120, None);
-    assert_eq!(
-        procedures,
-        ["drivers.onOnline"],
-        "known issue: a connected subject stays offline after a deploy"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a presence inherits the subjects from before its rename")]
-fn a_subject_goes_online_after_the_rollback_of_a_rename() {
-    let mut state = create_online_state();
-    state.deploy_source(&PRESENCE_SOURCE.replace("drivers", "couriers"));
-    let mut renamed = TrackerFixture::new(state);
-    renamed.connect_subject(1);
-    renamed.run_tracker(1, None);
-    renamed.report_change(1, PresenceChange::Disconnected("ann".into()));
-    assert_eq!(renamed.run_tracker(2, None), ["couriers.onOffline"]);
-    renamed.state.deploy_source(PRESENCE_SOURCE);
-    let mut fixture = TrackerFixture::new(renamed.state);
-    fixture.connect_subject(1);
-    assert!(
-        fixture.run_tracker(120, None).contains(&"drivers.onOnline".into()),
-        "known issue: a presence inherits the subjects from before its rename"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a rename forgets a subject without onOffline")]
-fn a_subject_that_leaves_during_a_rename_gets_its_offline_callback() {
-    let mut state = create_online_state();
-    state.deploy_source(&PRESENCE_SOURCE.replace("drivers", "couriers"));
-    let procedures = TrackerFixture::new(state).run_tracker(120, None);
-    assert!(
-        procedures.iter().any(|name| name.ends_with(".onOffline")),
-        "known issue: a rename forgets a subject without onOffline: {procedures:?}"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a callback that throws is skipped")]
-fn a_callback_that_throws_is_retried() {
-    let mut fixture = TrackerFixture::new(create_online_state());
-    fixture.connect_subject(1);
-    fixture.report_change(1, PresenceChange::Disconnected("ann".into()));
-    fixture.run_tracker(2, Some(CallError::app("failed", "the callback threw", None)));
-    assert_eq!(
-        fixture.run_tracker(120, None),
-        ["drivers.onOffline"],
-        "known issue: a callback that throws is skipped"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a connection during a pause never runs onOnline")]
-fn a_subject_that_connects_and_leaves_during_a_pause_gets_both_callbacks() {
-    let mut fixture = TrackerFixture::new(TestState::from_source(PRESENCE_SOURCE));
-    let error = CallError::system(SystemCode::Paused, "the presence is paused");
-    fixture.connect_subject(1);
-    assert!(fixture.run_tracker(1, Some(error.clone())).is_empty());
-    fixture.report_change(1, PresenceChange::Disconnected("ann".into()));
-    assert!(fixture.run_tracker(10, Some(error)).is_empty());
-    assert_eq!(
-        fixture.run_tracker(120, None),
-        ["drivers.onOnline", "drivers.onOffline"],
-        "known issue: a connection during a pause never runs onOnline"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a second connection cancels the grace period of a lost gateway")]
-fn a_subject_keeps_the_grace_period_of_a_lost_gateway_when_its_other_connection_ends() {
-    let mut fixture = TrackerFixture::new(TestState::from_source(PRESENCE_SOURCE));
-    [1, 2].into_iter().for_each(|link| fixture.connect_subject(link));
-    assert_eq!(fixture.run_tracker(1, None), ["drivers.onOnline"]);
-    fixture.tracker.close_link(fixture.now, LinkId(1));
-    fixture.report_change(2, PresenceChange::Disconnected("ann".into()));
-    assert!(
-        fixture.run_tracker(20, None).is_empty(),
-        "known issue: a second connection cancels the grace period of a lost gateway"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unverified report keeps a subject online without a bound")]
-fn an_unverified_report_keeps_a_subject_online_for_less_than_a_day() {
-    let mut fixture = TrackerFixture::new(create_online_state());
-    fixture.report_change(1, PresenceChange::Unverified("ann".into()));
-    assert!(fixture.run_tracker(1, None).is_empty());
-    fixture.now += Duration::from_secs(24 * 3600);
-    assert_eq!(
-        fixture.run_tracker(120, None),
-        ["drivers.onOffline"],
-        "known issue: an unverified report keeps a subject online without a bound"
-    );
 }
 
 #[test]

@@ -12,6 +12,9 @@ mod handover;
 #[cfg(test)]
 mod known_issues;
 mod presence;
+#[cfg(test)]
+mod presence_tests;
+mod subject_lists;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,8 +31,7 @@ use self::calls::{CallQueue, Reply};
 pub(crate) use self::feed::IntegrationFeed;
 pub use self::handover::HandoverMessage;
 use self::handover::{HeldAttempts, LEASE_DURATION, RENEWAL_INTERVAL};
-pub use self::presence::is_presence_retried;
-use self::presence::{PresenceCall, PresenceTracker};
+pub use self::presence::{PresenceCall, PresenceTracker};
 use crate::{LinkId, LinkReceiver, Now, Outbox, Output, ReplicaConfig, StateMachine};
 
 /// The link of the machine's own calls. No host assigns it.
@@ -109,8 +111,7 @@ pub struct OutboundAttempt {
 /// Why the machine has made a call.
 enum Purpose {
     Action(ActionCall),
-    /// With the generation of the tracker that made it.
-    Presence(u64, PresenceCall),
+    Presence(PresenceCall),
     ExpireRateWindows,
 }
 
@@ -222,8 +223,13 @@ impl Integrations {
             self.held.restart_forwarding();
             self.expire_windows_at = Some(now);
         }
+        // The tracker lasts as long as the term, so that it gets the reply to each of its calls.
+        self.presence.take_if(|_| term != previous_term);
         if presence != previous_presence {
-            self.presence = presence.flatten().map(|request| PresenceTracker::new(now, request));
+            match (&mut self.presence, presence.flatten()) {
+                (Some(tracker), request) => tracker.replace_request(now, request.unwrap_or_default()),
+                (None, request) => self.presence = request.map(|request| PresenceTracker::new(now, request)),
+            }
         }
     }
 }
@@ -286,15 +292,13 @@ impl Integrations {
     fn run_leader_step(&mut self, now: Duration, version: &Version, outbox: &mut Outbox) {
         let (calls, time_ms) = (&mut self.calls, self.receiver.get_time_ms(now));
         self.replies.extend(std::iter::from_fn(|| calls.take_overdue_call(now)));
+        let mut presence_calls = Vec::new();
         for (purpose, reply) in self.replies.drain(..) {
             match purpose {
                 Purpose::Action(call) => self.actions.handle_reply(now, version, call, reply, outbox),
-                Purpose::Presence(generation, call) => {
-                    let tracker =
-                        self.presence.as_mut().filter(|tracker| tracker.get_generation() == generation);
-                    if let Some(tracker) = tracker {
-                        tracker.handle_reply(now, call, reply, calls);
-                    }
+                Purpose::Presence(call) => {
+                    let tracker = self.presence.as_mut().expect("the tracker outlives its calls");
+                    presence_calls.extend(tracker.handle_reply(now, call, &reply.map(|(result, _)| result)));
                 }
                 Purpose::ExpireRateWindows => {
                     let overdue_ms = time_ms.saturating_sub(WINDOW_EXPIRY_INTERVAL.as_millis() as u64);
@@ -308,8 +312,9 @@ impl Integrations {
             self.actions.stop_claiming();
         }
         self.actions.advance_attempts(now, version, calls);
-        if let Some(tracker) = &mut self.presence {
-            tracker.commit_changes(now, version, calls);
+        presence_calls.extend(self.presence.iter_mut().flat_map(|tracker| tracker.take_calls(now, version)));
+        for call in presence_calls {
+            calls.push_mutation(&call.format_procedure(), &call.clone(), Purpose::Presence(call));
         }
         if self.expire_windows_at.take_if(|at| *at <= now && version.has_ended_rate_window(time_ms)).is_some()
         {

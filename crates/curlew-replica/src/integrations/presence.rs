@@ -1,112 +1,184 @@
 //! Derives who is online from the lists of the gateways' links, and commits only the changes.
 //!
-//! A subject is online while some link lists it, and for its grace period afterwards. The tracker compares that with
-//! the committed state whenever either may have changed, and has at most one call in flight for each subject.
+//! A subject is online while some link lists it, and for its grace period afterwards. The tracker *checks* a subject, by
+//! comparing that with the committed state, after every report and reply, and has at most one call in flight for it. A
+//! periodic *sweep* finds each difference that no check is due for, whatever has caused it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::presence::{ListId, PresenceChange, PresenceReport, PresenceRequest};
+use bytes::Bytes;
+use curlew_protocol::presence::{PresenceChange, PresenceReport, PresenceRequest};
 use curlew_state::Version;
 use curlew_types::internal_calls::{
-    EXPIRE_RATE_WINDOWS_PROCEDURE, PresenceArguments, SET_PRESENCE_PROCEDURE,
+    PresenceArguments, SET_PRESENCE_PROCEDURE, SetPresenceArguments, SubjectKey, SubjectState, decode_result,
 };
 use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
-use curlew_types::{CallError, CallbackKind, ErrorOutcome, Name, Presence, SystemCode};
+use curlew_types::{CallError, CallResult, CallbackKind, ErrorOutcome, Presence};
+use serde::Serialize;
 
-use super::Purpose;
-use super::calls::{CallQueue, Reply};
+use super::subject_lists::{ListEntries, SubjectLists};
 use crate::LinkId;
 
 const RECONNECTION_GRACE: Duration = Duration::from_millis(MIN_RECONNECTION_GRACE_MS);
+/// How long after the first of them unverified reports can keep a subject online.
+const MAX_UNVERIFIED_DURATION: Duration = Duration::from_secs(3600);
+/// How long the subjects of a dropped presence stay stored for a deploy that declares it again.
+const DROPPED_SUBJECT_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// It keeps a reconnecting fleet's callbacks from filling the executor's queue.
 const MAX_RUNNING_CALLS: usize = 256;
-/// The first delay after a system error. It doubles up to [`MAX_RETRY_DELAY`].
+/// The first delay after a failed call. It doubles with each failure.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// A callback that passes its time limit this often counts as one that throws.
-const MAX_TIMED_OUT_RUNS: u32 = 3;
+const MAX_SYSTEM_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The longest delay after a callback's own failure is a second for each failing subject, and at least this.
+const MAX_CALLBACK_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// See [`Subject::may_skip_callback`]. The delays between this many runs add up to 51 s.
+const MIN_FAILURES_BEFORE_SKIP: u32 = 10;
+/// A sweep covers 1.2 million stored subjects within [`RECONNECTION_GRACE`].
+const MAX_SUBJECTS_PER_SWEEP_STEP: usize = 4096;
+const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The time from the end of a sweep to the start of the next.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 
-/// A presence's export name, and a subject.
-type SubjectKey = (Name, Arc<str>);
-
-pub(super) enum PresenceCall {
-    /// Any mutation, whose reply shows that the node has applied the records of every earlier leader.
-    Barrier,
-    Change(PresenceArguments),
+/// A mutation of the leader. It serializes as that mutation's arguments.
+#[derive(Clone, Serialize)]
+#[serde(untagged)]
+pub enum PresenceCall {
+    /// Commits a change together with its callback.
+    Callback(PresenceArguments),
+    /// Runs no code of the application.
+    Builtin(SetPresenceArguments),
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Barrier {
-    DueAt(Duration),
-    Running,
-    Passed,
-}
-
-struct SubjectList {
-    id: ListId,
-    /// Pairs of a declaration's index and a subject.
-    entries: BTreeSet<(u8, Arc<str>)>,
+impl PresenceCall {
+    /// Returns the name of the mutation.
+    pub fn format_procedure(&self) -> String {
+        match self {
+            Self::Callback(PresenceArguments { name, is_online, .. }) => {
+                if *is_online { CallbackKind::Online } else { CallbackKind::Offline }.format_name(name)
+            }
+            Self::Builtin(_) => SET_PRESENCE_PROCEDURE.into(),
+        }
+    }
 }
 
 #[derive(Default)]
 struct Subject {
     link_count: u32,
-    /// The end of its last grace period.
+    /// The latest end of the grace periods that it has got since it last connected.
     offline_at: Duration,
+    /// The time of its first unverified report since a link last listed it.
+    unverified_at: Option<Duration>,
     /// Its entry in [`PresenceTracker::checks`].
     check_at: Option<Duration>,
     /// Whether it has connected since it was last known to be online. Even the shortest connection runs `onOnline`.
     has_connected: bool,
     has_running_call: bool,
-    /// The calls in a row that have failed. The last may still commit, so another must follow it.
-    failure_count: u32,
+    /// The calls in a row that have failed for a reason of the system.
+    system_failure_count: u32,
+    /// Whether it last went online without the effects of `onOnline`.
+    has_skipped_online: bool,
 }
 
-pub(super) struct PresenceTracker {
+impl Subject {
+    /// Returns whether a change to `is_online` may commit without its callback, which keeps failing. That is so only for
+    /// a connection that has ended without a commit of `onOnline`, so that `onOffline` still runs for it.
+    fn may_skip_callback(&self, now: Duration, is_online: bool) -> bool {
+        self.link_count == 0 && self.offline_at <= now && (is_online || self.has_skipped_online)
+    }
+}
+
+/// The calls that pass the subjects of dropped presences on. No subject is checked meanwhile. The first reply also
+/// shows that the node has applied the records of every earlier leader.
+#[derive(Default)]
+struct Transfer {
+    /// When the next call is due, and its `start`.
+    next_call: Option<(Duration, Bytes)>,
+    has_running_call: bool,
+}
+
+/// The next step of a sweep, which passes over the stored subjects and then over the tracked ones.
+#[derive(Default)]
+struct Sweep {
+    due_at: Duration,
+    has_passed_stored_subjects: bool,
+    start: SubjectKey,
+}
+
+/// Decides the calls of one leader, which bring the committed subjects in line with the connected ones.
+pub struct PresenceTracker {
     request: Arc<PresenceRequest>,
-    barrier: Barrier,
-    /// When the tracker started, until it has adopted the online subjects that no link lists.
-    started_at: Option<Duration>,
-    links: BTreeMap<LinkId, SubjectList>,
+    /// When the gateways were asked for their full lists.
+    requested_at: Duration,
+    lists: SubjectLists,
+    transfer: Transfer,
+    sweep: Sweep,
     /// Those that a link lists, and those that may not be committed as offline yet.
     subjects: BTreeMap<SubjectKey, Subject>,
     /// When to compare each subject with the committed state.
     checks: BTreeSet<(Duration, SubjectKey)>,
+    /// The subjects whose callback has thrown or passed a limit, each with the number of such runs in a row.
+    failure_counts: BTreeMap<SubjectKey, u32>,
+    /// The hash of the code that had those failures.
+    bundle_hash: Option<u128>,
     running_call_count: usize,
 }
 
-/// Returns whether a presence's callback that has failed `failure_count` times, last with `error`, is to run again.
-/// Otherwise the change commits without the callback's effects.
-pub fn is_presence_retried(error: &CallError, failure_count: u32) -> bool {
-    let has_timed_out = error.system_code() == Some(SystemCode::TimeLimitExceeded);
-    error.outcome != ErrorOutcome::Rejected
-        || error.is_temporary()
-        || (has_timed_out && failure_count < MAX_TIMED_OUT_RUNS)
+fn compute_retry_delay(failure_count: u32, max_delay: Duration) -> Duration {
+    MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(failure_count - 1)).min(max_delay)
+}
+
+fn compute_reconnection_grace(presence: &Presence) -> Duration {
+    RECONNECTION_GRACE.max(Duration::from_millis(presence.get_grace_ms()))
+}
+
+fn is_callback_failure(error: &CallError) -> bool {
+    error.outcome == ErrorOutcome::Rejected && !error.is_temporary()
 }
 
 impl PresenceTracker {
+    /// Creates the tracker of a leader that has sent `request` to the gateways.
     pub fn new(now: Duration, request: Arc<PresenceRequest>) -> Self {
         Self {
             request,
-            barrier: Barrier::DueAt(now),
-            started_at: Some(now),
-            links: BTreeMap::new(),
+            requested_at: now,
+            lists: SubjectLists::default(),
+            transfer: Transfer { next_call: Some((now, Bytes::new())), has_running_call: false },
+            sweep: Sweep::default(),
             subjects: BTreeMap::new(),
             checks: BTreeSet::new(),
+            failure_counts: BTreeMap::new(),
+            bundle_hash: None,
             running_call_count: 0,
         }
     }
 
-    pub fn get_generation(&self) -> u64 {
-        self.request.generation
+    /// Starts again after a deploy has changed the presences. It keeps the calls that are in flight or owed.
+    pub(super) fn replace_request(&mut self, now: Duration, request: Arc<PresenceRequest>) {
+        let previous = std::mem::replace(self, Self::new(now, request));
+        self.running_call_count = previous.running_call_count;
+        self.transfer.has_running_call = previous.transfer.has_running_call;
+        for (key, subject) in previous.subjects {
+            if subject.has_running_call || subject.has_connected {
+                let offline_at = self.compute_unlisted_deadline(&key.0);
+                *self.schedule_check(key, now) =
+                    Subject { link_count: 0, offline_at, check_at: Some(now), ..subject };
+            }
+        }
     }
 
     fn find_presence(&self, name: &str) -> Option<&Presence> {
         self.request.presences.iter().find(|(other, _)| **other == *name).map(|(_, presence)| presence)
     }
 
+    /// Returns when a stored subject of the presence `name` goes offline if no gateway reports it.
+    fn compute_unlisted_deadline(&self, name: &str) -> Duration {
+        self.requested_at
+            + self.find_presence(name).map_or(DROPPED_SUBJECT_RETENTION, compute_reconnection_grace)
+    }
+
+    /// Takes the next `report` of `link`.
     pub fn handle_report(
         &mut self,
         now: Duration,
@@ -115,21 +187,22 @@ impl PresenceTracker {
         report: PresenceReport,
     ) {
         let request = Arc::clone(&self.request);
-        if report.generation != request.generation || !self.open_list(now, link, report.list) {
+        if report.generation != request.generation {
             return;
         }
+        let Some(replaced) = self.lists.open_list(now, link, &report) else { return };
+        replaced.into_iter().for_each(|entries| self.remove_list(now, entries));
         for (index, change) in report.changes {
             let Some((name, presence)) = request.presences.get(usize::from(index)) else { continue };
-            let listed = &mut self.links.get_mut(&link).expect("the list is open").entries;
+            let listed = self.lists.get_entries(link);
             let (subject, min_grace) = match change {
                 PresenceChange::Disconnected(subject) => (subject, Duration::ZERO),
                 PresenceChange::Evicted(subject) => (subject, RECONNECTION_GRACE),
-                // If `version` lacks an earlier leader's last records, the shard's retry corrects that.
+                // The shard repeats it, which also corrects a `version` that lacks an earlier leader's last records.
                 PresenceChange::Unverified(subject) => {
-                    if version.is_some_and(|version| version.is_online(name, &subject))
-                        && listed.insert((index, Arc::clone(&subject)))
+                    if version.is_some_and(|it| it.get_subject_state(name, &subject) != SubjectState::Offline)
                     {
-                        self.schedule_check((name.clone(), subject), now).link_count += 1;
+                        self.extend_grace(now, (name.clone(), subject), presence);
                     }
                     continue;
                 }
@@ -140,6 +213,7 @@ impl PresenceTracker {
                     {
                         let subject = self.schedule_check((name.clone(), subject), now);
                         (subject.link_count, subject.has_connected) = (subject.link_count + 1, true);
+                        subject.offline_at = now;
                     }
                     continue;
                 }
@@ -150,35 +224,33 @@ impl PresenceTracker {
         }
     }
 
-    /// Makes `id` the list of `link` in place of the shard's previous one. Returns false if a later one has replaced it.
-    fn open_list(&mut self, now: Duration, link: LinkId, id: ListId) -> bool {
-        let previous = self.links.iter().find(|(_, list)| list.id.shard_id == id.shard_id);
-        match previous.map(|(link, list)| (*link, list.id.number)) {
-            Some(previous @ (_, number)) if number >= id.number => return previous == (link, id.number),
-            Some((previous_link, _)) => self.close_link(now, previous_link),
-            None => {}
+    /// Gives a subject a new grace period for an unverified report, within [`MAX_UNVERIFIED_DURATION`].
+    fn extend_grace(&mut self, now: Duration, key: SubjectKey, presence: &Presence) {
+        let offline_at = now + compute_reconnection_grace(presence);
+        let subject = self.schedule_check(key, offline_at);
+        if now < *subject.unverified_at.get_or_insert(now) + MAX_UNVERIFIED_DURATION {
+            subject.offline_at = subject.offline_at.max(offline_at);
         }
-        self.close_link(now, link);
-        self.links.insert(link, SubjectList { id, entries: BTreeSet::new() });
-        true
+    }
+
+    /// Ends the list of `link`.
+    pub fn close_link(&mut self, now: Duration, link: LinkId) {
+        let entries = self.lists.close_list(link);
+        self.remove_list(now, entries);
     }
 
     /// The gateway may be alive, and its clients may be moving to another, so they get a longer grace period.
-    pub fn close_link(&mut self, now: Duration, link: LinkId) {
-        for entry in self.links.remove(&link).into_iter().flat_map(|list| list.entries) {
-            self.remove_listing(now, entry, RECONNECTION_GRACE);
-        }
+    fn remove_list(&mut self, now: Duration, entries: ListEntries) {
+        entries.into_iter().for_each(|entry| self.remove_listing(now, entry, RECONNECTION_GRACE));
     }
 
     fn remove_listing(&mut self, now: Duration, (index, subject): (u8, Arc<str>), min_grace: Duration) {
         let (name, presence) = &self.request.presences[usize::from(index)];
         let offline_at = now + min_grace.max(Duration::from_millis(presence.get_grace_ms()));
         let subject = self.schedule_check((name.clone(), subject), offline_at);
-        subject.link_count -= 1;
-        // A subject that another link still lists has no need to reconnect.
-        if subject.link_count == 0 {
-            subject.offline_at = offline_at;
-        }
+        (subject.link_count, subject.offline_at) =
+            (subject.link_count - 1, subject.offline_at.max(offline_at));
+        subject.unverified_at = None;
     }
 
     /// Makes the check of `key` due at `check_at`, unless it is due earlier.
@@ -193,86 +265,206 @@ impl PresenceTracker {
         subject
     }
 
-    /// Makes the calls that bring the state of `version` in line with the links' lists.
-    pub fn commit_changes(&mut self, now: Duration, version: &Version, calls: &mut CallQueue) {
-        if matches!(self.barrier, Barrier::DueAt(due_at) if due_at <= now) {
-            self.barrier = Barrier::Running;
-            let purpose = Purpose::Presence(self.get_generation(), PresenceCall::Barrier);
-            calls.push_mutation(EXPIRE_RATE_WINDOWS_PROCEDURE, &(), purpose);
+    /// Returns when the next check of a subject is due.
+    pub fn get_next_check_time(&self) -> Option<Duration> {
+        self.checks.first().map(|(check_at, _)| *check_at)
+    }
+
+    /// Returns the calls that bring the state of `version` in line with the links' lists. Each needs a reply.
+    pub fn take_calls(&mut self, now: Duration, version: &Version) -> Vec<PresenceCall> {
+        let Transfer { next_call, has_running_call } = &mut self.transfer;
+        if *has_running_call || next_call.is_some() {
+            let due_call = next_call.take_if(|(due_at, _)| !*has_running_call && *due_at <= now);
+            *has_running_call |= due_call.is_some();
+            let create_call = |(_, start)| PresenceCall::Builtin(SetPresenceArguments::Transfer { start });
+            return Vec::from_iter(due_call.map(create_call));
         }
-        if self.barrier != Barrier::Passed {
-            return;
+        let bundle_hash = version.bundle().map(|bundle| bundle.hash);
+        if std::mem::replace(&mut self.bundle_hash, bundle_hash) != bundle_hash {
+            std::mem::take(&mut self.failure_counts)
+                .into_keys()
+                .for_each(|key| _ = self.schedule_check(key, now));
         }
-        if let Some(started_at) =
-            self.started_at.take_if(|started_at| *started_at + RECONNECTION_GRACE <= now)
-        {
-            self.adopt_unlisted_subjects(started_at, version);
+        if self.sweep.due_at <= now {
+            self.advance_sweep(now, version);
         }
+        let (mut calls, mut backlog) = (Vec::new(), None);
         while self.running_call_count < MAX_RUNNING_CALLS
-            && self.checks.first().is_some_and(|(check_at, _)| *check_at <= now)
+            && self.get_next_check_time().is_some_and(|check_at| check_at <= now)
             && let Some((_, key)) = self.checks.pop_first()
         {
-            self.check_subject(now, version, key, calls);
+            let backlog = *backlog.get_or_insert_with(|| self.lists.compute_backlog(now));
+            calls.extend(self.check_subject(now, backlog, version, key));
         }
+        calls
     }
 
-    /// Gives each online subject that no gateway has reported a grace period from `started_at` on.
-    fn adopt_unlisted_subjects(&mut self, started_at: Duration, version: &Version) {
-        for key in version.list_online_subjects() {
-            if !self.subjects.contains_key(&key) {
-                let grace_ms = self.find_presence(&key.0).map_or(0, Presence::get_grace_ms);
-                let offline_at = started_at + Duration::from_millis(grace_ms);
+    fn advance_sweep(&mut self, now: Duration, version: &Version) {
+        let Sweep { has_passed_stored_subjects, start, .. } = std::mem::take(&mut self.sweep);
+        let (next_start, is_last_part) = match has_passed_stored_subjects {
+            false => (self.sweep_stored_subjects(now, version, &start), false),
+            true => (self.sweep_tracked_subjects(now, version, &start), true),
+        };
+        let due_at = now + SWEEP_STEP_INTERVAL;
+        self.sweep = match next_start {
+            Some(start) => Sweep { due_at, has_passed_stored_subjects, start },
+            None if !is_last_part => Sweep { due_at, has_passed_stored_subjects: true, ..Sweep::default() },
+            None => {
+                self.log_failures();
+                Sweep { due_at: now + SWEEP_INTERVAL, ..Sweep::default() }
+            }
+        };
+    }
+
+    /// Tracks the stored subjects from `start` on that no gateway has reported. Returns the next step's `start`.
+    fn sweep_stored_subjects(
+        &mut self,
+        now: Duration,
+        version: &Version,
+        start: &SubjectKey,
+    ) -> Option<SubjectKey> {
+        let mut entries = version.list_stored_subjects(start, MAX_SUBJECTS_PER_SWEEP_STEP + 1).into_iter();
+        for (key, state) in entries.by_ref().take(MAX_SUBJECTS_PER_SWEEP_STEP) {
+            let (offline_at, is_declared) =
+                (self.compute_unlisted_deadline(&key.0), self.find_presence(&key.0).is_some());
+            if (is_declared || offline_at <= now) && !self.subjects.contains_key(&key) {
                 self.schedule_check(key, offline_at).offline_at = offline_at;
+            } else if !is_declared && state == SubjectState::Online && offline_at > now {
+                self.transfer.next_call = Some((now, Bytes::new()));
             }
         }
+        entries.next().map(|(key, _)| key)
     }
 
-    fn check_subject(&mut self, now: Duration, version: &Version, key: SubjectKey, calls: &mut CallQueue) {
+    /// Checks the tracked subjects from `start` on that only count as online. Returns the next step's `start`.
+    fn sweep_tracked_subjects(
+        &mut self,
+        now: Duration,
+        version: &Version,
+        start: &SubjectKey,
+    ) -> Option<SubjectKey> {
+        let mut entries = self.subjects.range(start..);
+        let differing_entries =
+            entries.by_ref().take(MAX_SUBJECTS_PER_SWEEP_STEP).filter(|(key, subject)| {
+                subject.check_at.is_none()
+                    && version.get_subject_state(&key.0, &key.1) != SubjectState::Online
+            });
+        let keys = Vec::from_iter(differing_entries.map(|(key, _)| key.clone()));
+        let next_start = entries.next().map(|(key, _)| key.clone());
+        keys.into_iter().for_each(|key| _ = self.schedule_check(key, now));
+        next_start
+    }
+
+    fn log_failures(&self) {
+        if let Some(((source, _), _)) = self.failure_counts.first_key_value() {
+            let (source, subject_count) = (&**source, self.failure_counts.len());
+            tracing::warn!(
+                target: "application", source, subject_count,
+                "presence functions have failed and are retried; `curlew log` has their errors"
+            );
+        }
+    }
+
+    /// Returns the call that `key` needs, if any. A connection may be missing from the lists for `backlog`.
+    fn check_subject(
+        &mut self,
+        now: Duration,
+        backlog: Duration,
+        version: &Version,
+        key: SubjectKey,
+    ) -> Option<PresenceCall> {
+        let is_declared = self.find_presence(&key.0).is_some();
         let subject = self.subjects.get_mut(&key).expect("a subject with a check is tracked");
         subject.check_at = None;
         if subject.has_running_call {
-            return;
+            return None;
         }
-        let committed_state = (subject.failure_count == 0).then(|| version.is_online(&key.0, &key.1));
-        subject.has_connected &= committed_state == Some(false);
-        let is_online = subject.link_count > 0 || now < subject.offline_at || subject.has_connected;
-        if committed_state != Some(is_online) {
+        let state = version.get_subject_state(&key.0, &key.1);
+        subject.has_connected &= is_declared && state != SubjectState::Online;
+        let (is_online, offline_at) =
+            (subject.link_count > 0 || subject.has_connected, subject.offline_at + backlog);
+        let is_change = match state {
+            SubjectState::Offline => is_online,
+            SubjectState::Online => !is_online && offline_at <= now,
+            SubjectState::Inherited => is_online || offline_at <= now,
+        };
+        if is_change {
             subject.has_running_call = true;
-            let ((name, subject), kind) =
-                (key, if is_online { CallbackKind::Online } else { CallbackKind::Offline });
-            let callback = self.find_presence(&name).map(|_| kind.format_name(&name));
-            let procedure = callback.as_deref().unwrap_or(SET_PRESENCE_PROCEDURE);
-            self.push_change(procedure, PresenceArguments { name, subject, is_online }, calls);
-        } else if !is_online {
+            self.running_call_count += 1;
+            let change = PresenceArguments { name: key.0, subject: key.1, is_online };
+            return Some(match is_declared {
+                true => PresenceCall::Callback(change),
+                false => PresenceCall::Builtin(SetPresenceArguments::Change(change)),
+            });
+        }
+        subject.system_failure_count = 0;
+        self.failure_counts.remove(&key);
+        if state == SubjectState::Offline || !is_declared {
             self.subjects.remove(&key);
-        } else if let Subject { link_count: 0, offline_at, .. } = *subject {
+        } else if !is_online {
             self.schedule_check(key, offline_at);
         }
+        None
     }
 
-    fn push_change(&mut self, procedure: &str, change: PresenceArguments, calls: &mut CallQueue) {
-        self.running_call_count += 1;
-        let purpose = Purpose::Presence(self.get_generation(), PresenceCall::Change(change.clone()));
-        calls.push_mutation(procedure, &change, purpose);
-    }
-
-    pub fn handle_reply(&mut self, now: Duration, call: PresenceCall, reply: Reply, calls: &mut CallQueue) {
-        let PresenceCall::Change(change) = call else {
-            self.barrier = reply.map_or(Barrier::DueAt(now + MIN_RETRY_DELAY), |_| Barrier::Passed);
-            return;
+    /// Takes the `reply` to `call`. Returns the call that replaces it, if any.
+    pub fn handle_reply(
+        &mut self,
+        now: Duration,
+        call: PresenceCall,
+        reply: &CallResult,
+    ) -> Option<PresenceCall> {
+        let (change, has_callback) = match call {
+            PresenceCall::Callback(change) => (change, true),
+            PresenceCall::Builtin(SetPresenceArguments::Change(change)) => (change, false),
+            PresenceCall::Builtin(SetPresenceArguments::Transfer { start }) => {
+                self.finish_transfer_call(now, start, reply);
+                return None;
+            }
         };
-        self.running_call_count -= 1;
         let key = (change.name.clone(), Arc::clone(&change.subject));
         let subject = self.subjects.get_mut(&key).expect("a subject with a call is tracked");
-        let (failure_count, delay) = match reply {
-            Ok(_) => (0, Duration::ZERO),
-            Err(error) if is_presence_retried(&error, subject.failure_count + 1) => {
-                let delay = MIN_RETRY_DELAY.saturating_mul(2u32.saturating_pow(subject.failure_count));
-                (subject.failure_count + 1, delay.min(MAX_RETRY_DELAY))
+        let delay = match reply {
+            Ok(_) => {
+                (subject.system_failure_count, subject.has_skipped_online) =
+                    (0, change.is_online && !has_callback);
+                self.failure_counts.remove(&key);
+                Duration::ZERO
             }
-            Err(_) => return self.push_change(SET_PRESENCE_PROCEDURE, change, calls),
+            Err(error) if has_callback && is_callback_failure(error) => {
+                let max_delay =
+                    MAX_CALLBACK_RETRY_DELAY.max(Duration::from_secs(self.failure_counts.len() as u64));
+                let failure_count = self.failure_counts.entry(key.clone()).or_default();
+                *failure_count += 1;
+                if *failure_count >= MIN_FAILURES_BEFORE_SKIP
+                    && subject.may_skip_callback(now, change.is_online)
+                {
+                    return Some(PresenceCall::Builtin(SetPresenceArguments::Change(change)));
+                }
+                compute_retry_delay(*failure_count, max_delay)
+            }
+            Err(_) => {
+                subject.system_failure_count += 1;
+                compute_retry_delay(subject.system_failure_count, MAX_SYSTEM_RETRY_DELAY)
+            }
         };
-        (subject.has_running_call, subject.failure_count) = (false, failure_count);
-        self.schedule_check(key, now + delay);
+        subject.has_running_call = false;
+        self.running_call_count -= 1;
+        // The end of the grace period does not wait for the retry.
+        let remaining_grace = subject.offline_at.checked_sub(now).filter(|remaining| !remaining.is_zero());
+        self.schedule_check(key, now + delay.min(remaining_grace.unwrap_or(delay)));
+        None
+    }
+
+    fn finish_transfer_call(&mut self, now: Duration, start: Bytes, reply: &CallResult) {
+        let next_call = match reply {
+            Ok(result) => decode_result::<Option<Bytes>>(result).ok().flatten().map(|start| (now, start)),
+            // As with `storage_full`, which callbacks may end. The sweep starts the transfer again.
+            Err(error) if error.outcome == ErrorOutcome::Rejected => None,
+            Err(_) => Some((now + MIN_RETRY_DELAY, start)),
+        };
+        // A deploy may have restarted the transfer since the call.
+        self.transfer =
+            Transfer { next_call: self.transfer.next_call.take().or(next_call), has_running_call: false };
     }
 }

@@ -239,7 +239,7 @@ const APPLICATION: &str = r#"
 "#;
 
 /// A host whose clock stands still, and which passes each logged line to its function.
-struct TestHost<F>(F);
+pub(crate) struct TestHost<F>(pub F);
 
 impl<F: Fn(&str)> Host for TestHost<F> {
     fn read_clock(&self) -> Duration {

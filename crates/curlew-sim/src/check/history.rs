@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_consensus::{CommittedEntry, EntryPayload};
 use curlew_state::{Batch, BuiltinTable, DeployStep, Effect, Origin, Record, State, StateConfig, Version};
 use curlew_types::internal_calls::{
-    CLAIM_ATTEMPTS_PROCEDURE, EXPIRE_RATE_WINDOWS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE,
+    CLAIM_ATTEMPTS_PROCEDURE, EXPIRE_RATE_WINDOWS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE, SET_PRESENCE_PROCEDURE,
 };
 use curlew_types::{CallResult, Event, LogIndex, Payload, Seq, SystemCode};
 use serde_json::Value;
@@ -50,7 +50,12 @@ pub(super) fn decode_value(payload: &Payload) -> Value {
 
 /// Returns whether a record belongs to `app/integrations.ts`, which its scenarios check in place of the model.
 fn is_integration_origin(origin: &Origin) -> bool {
-    let builtins = [CLAIM_ATTEMPTS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE, EXPIRE_RATE_WINDOWS_PROCEDURE];
+    let builtins = [
+        CLAIM_ATTEMPTS_PROCEDURE,
+        FINISH_ATTEMPT_PROCEDURE,
+        EXPIRE_RATE_WINDOWS_PROCEDURE,
+        SET_PRESENCE_PROCEDURE,
+    ];
     match origin {
         Origin::Call(call) => {
             call.procedure.starts_with("integration") || builtins.contains(&&*call.procedure)

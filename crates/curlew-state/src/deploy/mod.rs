@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 pub(crate) use self::backfill::read_progress;
 use self::catalog_history::list_retained_catalogs;
+pub(crate) use self::rollback::read_previous_catalog;
 use self::serials::list_serial_effects;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};

@@ -35,11 +35,11 @@ impl Version {
             )
         })
     }
+}
 
-    fn read_previous_catalog(&self) -> Option<Catalog> {
-        let seq = decode_value(self.store().get(BUNDLE_TREE, PREVIOUS_SEQ_KEY)?);
-        find_catalog(self.store(), seq).map(|(_, catalog)| decode_value(catalog))
-    }
+pub(crate) fn read_previous_catalog(store: &impl ReadStore) -> Option<Catalog> {
+    let seq = decode_value(store.get(BUNDLE_TREE, PREVIOUS_SEQ_KEY)?);
+    find_catalog(store, seq).map(|(_, catalog)| decode_value(catalog))
 }
 
 impl Overlay {
@@ -51,7 +51,7 @@ impl Overlay {
         allow_drop: &[String],
     ) -> Result<PreparedDeploy, CallError> {
         let (base, current) = (self.base(), self.base().catalog());
-        let previous = (base.read_previous_catalog())
+        let previous = read_previous_catalog(base.store())
             .ok_or_else(|| refuse_deploy("the previous application's schema is no longer retained".into()))?;
         let plan = |allow_drop: &[String]| plan_rollback(current, &previous, manifest.clone(), allow_drop);
         let has_no_rows = |name: &str| {

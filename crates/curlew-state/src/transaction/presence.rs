@@ -1,52 +1,151 @@
 //! The committed set of subjects that are online, which makes `onOnline` and `onOffline` alternate.
 
-use std::sync::Arc;
-
-use curlew_types::internal_calls::PresenceArguments;
-use curlew_types::{CallError, Name};
+use bytes::Bytes;
+use curlew_types::internal_calls::{PresenceArguments, SubjectKey, SubjectState};
+use curlew_types::{CallError, Catalog, Name, Presence};
 
 use super::Transaction;
 use crate::Version;
 use crate::builtin_tables::{BuiltinTable, build_subject_key};
+use crate::deploy::read_previous_catalog;
 use crate::store::ReadStore;
 
-fn is_online(store: &impl ReadStore, name: &str, subject: &str) -> bool {
-    store.get(BuiltinTable::OnlineSubjects.get_tree(), &build_subject_key(name, subject)).is_some()
+const TABLE: BuiltinTable = BuiltinTable::OnlineSubjects;
+/// The value of a [`SubjectState::Inherited`] entry. That of an online one is empty.
+const INHERITED_VALUE: &[u8] = &[1];
+/// The entries that one record of [`Transaction::transfer_subjects`] covers.
+const MAX_TRANSFERS_PER_RECORD: usize = 1024;
+
+fn decode_state(value: &[u8]) -> SubjectState {
+    if value.is_empty() { SubjectState::Online } else { SubjectState::Inherited }
+}
+
+fn read_state(store: &impl ReadStore, name: &str, subject: &str) -> SubjectState {
+    store.get(TABLE.get_tree(), &build_subject_key(name, subject)).map_or(SubjectState::Offline, decode_state)
+}
+
+fn split_key(key: &[u8]) -> Option<(&str, &str)> {
+    str::from_utf8(key).ok()?.split_once('\0')
+}
+
+/// Returns the first presence's name from the key `start` on that has subjects, and that `catalog` does not declare.
+fn find_dropped_name(store: &impl ReadStore, catalog: &Catalog, start: &[u8]) -> Option<Name> {
+    let mut start = start.to_vec();
+    loop {
+        let name =
+            TABLE.list_entries(store, &start, 1, |key, _| Some(Name::from(split_key(key)?.0))).pop()?;
+        if catalog.get_presence(&name).is_none() {
+            return Some(name);
+        }
+        start = build_end_key(&name);
+    }
+}
+
+/// Returns the least key that follows those of every subject under `name`.
+fn build_end_key(name: &str) -> Vec<u8> {
+    [name.as_bytes(), &[1]].concat()
+}
+
+/// Returns the presences of `current` that replace the presence `name` of `previous`: the new ones that are most like
+/// it, among those that have a role in common with it.
+fn list_successors(previous: &Catalog, current: &Catalog, name: &str) -> Vec<Name> {
+    let Some(dropped) = previous.get_presence(name) else { return Vec::new() };
+    let has_common_role = |presence: &Presence| match (&presence.roles, &dropped.roles) {
+        (Some(roles), Some(dropped_roles)) => roles.iter().any(|role| dropped_roles.contains(role)),
+        _ => true,
+    };
+    let compute_similarity = |presence: &Presence| (presence.roles == dropped.roles, presence == dropped);
+    let mut candidates = Vec::from_iter(current.list_presences());
+    candidates.retain(|(name, presence)| previous.get_presence(name).is_none() && has_common_role(presence));
+    let max_similarity = candidates.iter().map(|(_, presence)| compute_similarity(presence)).max();
+    candidates.retain(|(_, presence)| Some(compute_similarity(presence)) == max_similarity);
+    candidates.into_iter().map(|(name, _)| name.clone()).collect()
 }
 
 impl Transaction<'_> {
     /// Stores a subject's state, and returns whether that changed it.
     pub fn set_presence(&mut self, change: &PresenceArguments) -> Result<bool, CallError> {
-        let PresenceArguments { name, subject, .. } = change;
-        let is_change = is_online(&self.source, name, subject) != change.is_online;
+        let PresenceArguments { name, subject, is_online } = change;
+        let state = if *is_online { SubjectState::Online } else { SubjectState::Offline };
+        let is_change = read_state(&self.source, name, subject) != state;
         if is_change {
-            let (key, value) = (build_subject_key(name, subject), change.is_online.then_some(&[][..]));
-            self.write_builtin_entry(BuiltinTable::OnlineSubjects, &key, value)?;
+            self.write_builtin_entry(TABLE, &build_subject_key(name, subject), is_online.then_some(&[]))?;
         }
         Ok(is_change)
+    }
+
+    /// Makes some subjects of a dropped presence, from the key `start` on, [`SubjectState::Inherited`]. They pass to its
+    /// successors, or else stay under its name for a deploy that declares it again. Returns the next call's `start`.
+    pub fn transfer_subjects(&mut self, start: &[u8]) -> Result<Option<Bytes>, CallError> {
+        let Some(name) = find_dropped_name(&self.source, self.catalog(), start) else { return Ok(None) };
+        let previous = read_previous_catalog(&self.source);
+        let successors =
+            previous.map_or(Vec::new(), |previous| list_successors(&previous, self.catalog(), &name));
+        let prefix = build_subject_key(&name, "");
+        let entries =
+            TABLE.list_entries(&self.source, start.max(&prefix), MAX_TRANSFERS_PER_RECORD, |key, value| {
+                let subject = str::from_utf8(key.strip_prefix(&*prefix)?).ok()?;
+                Some((subject.to_owned(), decode_state(value)))
+            });
+        for (subject, state) in &entries {
+            for successor in &successors {
+                if read_state(&self.source, successor, subject) == SubjectState::Offline {
+                    self.write_builtin_entry(
+                        TABLE,
+                        &build_subject_key(successor, subject),
+                        Some(INHERITED_VALUE),
+                    )?;
+                }
+            }
+            if !successors.is_empty() || *state == SubjectState::Online {
+                let value = successors.is_empty().then_some(INHERITED_VALUE);
+                self.write_builtin_entry(TABLE, &build_subject_key(&name, subject), value)?;
+            }
+        }
+        let next_start = match entries.get(MAX_TRANSFERS_PER_RECORD - 1) {
+            Some((last_subject, _)) => build_subject_key(&name, &format!("{last_subject}\0")),
+            None => build_end_key(&name),
+        };
+        Ok(Some(next_start.into()))
     }
 }
 
 impl Version {
-    /// Returns whether `subject` is online for the presence `name`.
-    pub fn is_online(&self, name: &str, subject: &str) -> bool {
-        is_online(self.store(), name, subject)
+    /// Returns the state of `subject` for the presence `name`.
+    pub fn get_subject_state(&self, name: &str, subject: &str) -> SubjectState {
+        read_state(self.store(), name, subject)
     }
 
-    /// Returns the number of online subjects of all presences.
+    /// Returns whether any subject is stored, if only for a presence that a deploy has dropped.
+    pub fn has_stored_subjects(&self) -> bool {
+        !self.store().get_tree(TABLE.get_tree()).is_empty()
+    }
+
+    /// Returns the number of online subjects of all declared presences.
     pub fn count_online_subjects(&self) -> usize {
-        self.store().get_tree(BuiltinTable::OnlineSubjects.get_tree()).len()
+        let (mut count, mut start) = (self.store().get_tree(TABLE.get_tree()).len(), Vec::new());
+        while let Some(name) = find_dropped_name(self.store(), self.catalog(), &start) {
+            let prefix = build_subject_key(&name, "");
+            let match_prefix = |key: &[u8], _: &[u8]| key.starts_with(&prefix).then_some(());
+            count -= TABLE.list_entries(self.store(), &prefix, usize::MAX, match_prefix).len();
+            start = build_end_key(&name);
+        }
+        count
     }
 
-    /// Returns each presence's name with each of its online subjects. A deploy may have dropped that presence.
-    pub fn list_online_subjects(&self) -> Vec<(Name, Arc<str>)> {
-        let mut last_name = Name::default();
-        BuiltinTable::OnlineSubjects.list_entries(self.store(), &[], usize::MAX, |key, _| {
-            let (name, subject) = str::from_utf8(key).ok()?.split_once('\0')?;
+    /// Returns up to `max_count` stored subjects from `start` on. A deploy may have dropped their presence.
+    pub fn list_stored_subjects(
+        &self,
+        start: &SubjectKey,
+        max_count: usize,
+    ) -> Vec<(SubjectKey, SubjectState)> {
+        let mut last_name = start.0.clone();
+        TABLE.list_entries(self.store(), &build_subject_key(&start.0, &start.1), max_count, |key, value| {
+            let (name, subject) = split_key(key)?;
             if *last_name != *name {
                 last_name = name.into();
             }
-            Some((last_name.clone(), subject.into()))
+            Some(((last_name.clone(), subject.into()), decode_state(value)))
         })
     }
 }

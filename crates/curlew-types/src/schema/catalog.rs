@@ -175,6 +175,11 @@ impl Catalog {
         })
     }
 
+    /// Returns the presence whose export name is `name`.
+    pub fn get_presence(&self, name: &str) -> Option<&Presence> {
+        if let Integration::Presence(presence) = self.get_integration(name)? { Some(presence) } else { None }
+    }
+
     /// Returns the rate limit of the mutation `name`.
     #[inline]
     pub fn get_rate_limit(&self, name: &str) -> Option<RateLimit> {

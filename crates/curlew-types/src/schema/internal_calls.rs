@@ -19,7 +19,7 @@ pub const CLAIM_ATTEMPTS_PROCEDURE: &str = "$claimAttempts";
 /// A mutation that takes [`FinishArguments`]. Unlike an action's handler callback, it stores a final response for a
 /// later run of the handler.
 pub const FINISH_ATTEMPT_PROCEDURE: &str = "$finishAttempt";
-/// A mutation that takes [`PresenceArguments`], and changes a subject's state without running a callback.
+/// A mutation that takes [`SetPresenceArguments`], and changes subjects' states without running a callback.
 pub const SET_PRESENCE_PROCEDURE: &str = "$setPresence";
 /// A mutation that removes the windows of rate limits that have ended.
 pub const EXPIRE_RATE_WINDOWS_PROCEDURE: &str = "$expireRateWindows";
@@ -69,7 +69,21 @@ pub struct FinishArguments {
     pub outcome: AttemptOutcome,
 }
 
-/// The arguments of a presence's callbacks, and of [`SET_PRESENCE_PROCEDURE`].
+/// The committed state of one subject under one presence's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SubjectState {
+    /// The next callback is `onOnline`.
+    Offline,
+    /// The next callback is `onOffline`.
+    Online,
+    /// It was online for a presence that a deploy has dropped. Either callback may be the next.
+    Inherited,
+}
+
+/// A presence's export name, and a subject.
+pub type SubjectKey = (Name, Arc<str>);
+
+/// The arguments of a presence's callbacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PresenceArguments {
     /// The presence's export name.
@@ -78,6 +92,18 @@ pub struct PresenceArguments {
     pub subject: Arc<str>,
     /// Its new state.
     pub is_online: bool,
+}
+
+/// The arguments of [`SET_PRESENCE_PROCEDURE`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SetPresenceArguments {
+    /// Changes one subject's state.
+    Change(PresenceArguments),
+    /// Passes on some subjects of dropped presences. The result is the next call's `start`, if any may remain.
+    Transfer {
+        /// The first stored key to consider.
+        start: Bytes,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -108,16 +108,18 @@ test("a request that throws uses up the attempts, and the handler learns why", (
   ]);
 });
 
-test("a presence callback that throws still changes the state", (app) => {
+test("a presence callback that throws is retried", (app) => {
   const ann = app.as({ subject: "ann", roles: ["driver"] });
   ann.connect().disconnect();
   app.mutate(toggleFlag, { name: "ann" });
   expect(() => app.advanceTime(500)).toThrow("flagged");
+  app.advanceTime(3_600_000, { allowFailures: true });
   app.mutate(toggleFlag, { name: "ann" });
+  app.advanceTime(60_000);
   ann.connect();
   app.as({ subject: "ann" }).connect().disconnect();
   app.advanceTime(5000);
-  expect(app.query(listNotes, { topic: "ann" })).toEqual(["online", "online"]);
+  expect(app.query(listNotes, { topic: "ann" })).toEqual(["online", "offline", "online"]);
 });
 
 test(

@@ -3,17 +3,15 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::{GatewayConfig, Topology};
 use curlew_protocol::frame::ServerFrame;
 use curlew_protocol::link::LinkResponse;
-use curlew_protocol::presence::PresenceRequest;
 use serde_json::json;
 
-use crate::model::{MAX_EVENTS_PER_MESSAGE, create_config, mint_token};
-use crate::simulation::{START_UNIX_TIME_MS, Simulation};
+use crate::model::{MAX_EVENTS_PER_MESSAGE, create_config};
+use crate::simulation::Simulation;
 
 const LISTENER_COUNT: usize = 100;
 const PAGES_PER_LISTENER: usize = 3;
@@ -86,38 +84,6 @@ fn resumes_finish_at_the_rate_of_a_slow_link() {
         LISTENER_COUNT,
         "known issue: history pages expire while the link delivers them"
     );
-}
-
-/// The node verifies the token of each reported subject before it reads the link's next call.
-#[test]
-#[should_panic(expected = "known issue: a call waits behind all presence reports")]
-fn a_call_commits_within_3_s_while_the_node_verifies_a_long_presence_list() {
-    let mut simulation = start_simulation();
-    for index in 0..2_000 {
-        let token = mint_token(&format!("user-{index}"), &[], START_UNIX_TIME_MS, Duration::from_secs(3600));
-        simulation.add_client(Some(token));
-    }
-    simulation.run_for_ms(200);
-    let create_presence = |index| (format!("online{index}").into(), serde_json::from_str("{}").unwrap());
-    let request =
-        Arc::new(PresenceRequest { generation: 1, presences: (0..8).map(create_presence).collect() });
-    // Calls and reports use the link to the leader, which opens after that of the stream.
-    let link = *simulation.list_links(0).last().unwrap();
-    let credits =
-        hold_responses(&mut simulation, |response| matches!(response, LinkResponse::ReturnedCredits(_)));
-    // The leader repeats its request each 100 ms, and needs 500 ms for a report.
-    for step in 0..40 {
-        simulation.core.handle_link_response(simulation.now, link, LinkResponse::Presence(request.clone()));
-        if step == 10 {
-            assert!(simulation.max_queued_request_bytes > 4 << 10, "the shard has sent no report");
-            simulation.call_emit(0, "a");
-        }
-        simulation.run_for_ms(100);
-        if let Some(response) = credits.borrow_mut().pop_front_if(|_| step % 5 == 4) {
-            simulation.core.handle_link_response(simulation.now, link, response);
-        }
-    }
-    assert_eq!(simulation.cluster.outcomes.len(), 1, "known issue: a call waits behind all presence reports");
 }
 
 #[test]

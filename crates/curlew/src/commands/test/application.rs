@@ -6,14 +6,13 @@ use std::time::Instant;
 use curlew_bundler::Bundle;
 use curlew_gateway::token::{Identity, create_invalid_token_error};
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
-use curlew_replica::check_call;
+use curlew_replica::{LinkId, check_call};
 use curlew_script::{CallContext, Interpreter, TestBackend};
 use curlew_state::{BatchId, CallOrigin, DueTask, Overlay, State};
 use curlew_types::http::{AttemptOutcome, HttpResponse, InboundRequest, count_header_bytes};
 use curlew_types::internal_calls::{
     BuiltRequest, CLAIM_ATTEMPTS_PROCEDURE, ClaimId, FINISH_ATTEMPT_PROCEDURE, FinishArguments,
-    PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE, VERIFY_REQUEST_PROCEDURE, decode_result,
-    encode_arguments,
+    RequestArguments, VERIFY_REQUEST_PROCEDURE, decode_result, encode_arguments,
 };
 use curlew_types::limits::{
     MAX_ATTEMPTS_PER_ADVANCE, MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES, MAX_REQUEST_BYTES, MAX_TOKEN_BYTES,
@@ -129,7 +128,7 @@ pub struct TestApplication<'a> {
     join_count: usize,
     presence: TestPresence,
     /// The open connections. Those with equal claims are interchangeable, and end together.
-    connections: Vec<(Claims, Identity)>,
+    connections: Vec<(Claims, Identity, LinkId)>,
     /// The attempts that stubs are answering, innermost last.
     claims: Vec<(TaskId, ClaimId)>,
     /// The events, task attempts and ended listeners of the request in progress.
@@ -148,6 +147,7 @@ impl<'a> TestApplication<'a> {
         deadline: Instant,
     ) -> Self {
         let mut state = State::new();
+        let presence = TestPresence::new(state.publish().catalog());
         Self {
             interpreter,
             environment,
@@ -161,7 +161,7 @@ impl<'a> TestApplication<'a> {
             last_batch_number: 0,
             listeners: Vec::new(),
             join_count: 0,
-            presence: TestPresence::default(),
+            presence,
             connections: Vec::new(),
             claims: Vec::new(),
             events: Vec::new(),
@@ -176,6 +176,7 @@ impl<'a> TestApplication<'a> {
         let Bundle { code, source_map, .. } = self.bundle;
         self.overlay.commit_deploy(self.time_ms, origin, &deploy, code, source_map, Payload::NULL);
         self.apply_batches();
+        self.presence = TestPresence::new(self.overlay.base().catalog());
         Ok(Payload::NULL)
     }
 
@@ -254,42 +255,41 @@ impl<'a> TestApplication<'a> {
     }
 
     fn set_connection(&mut self, claims: Claims, is_open: bool) -> CallResult {
-        let auth = if is_open {
+        if is_open {
             let identity = self.authenticate_caller(&claims)?;
-            let auth = Arc::clone(&identity.auth);
-            self.connections.push((claims, identity));
-            auth
-        } else if let Some(index) = self.connections.iter().position(|(other, _)| *other == claims) {
-            self.connections.swap_remove(index).1.auth
-        } else {
-            return Ok(Payload::NULL);
-        };
-        let changes =
-            self.presence.set_connection(self.overlay.base().catalog(), &auth, is_open, self.time_ms);
-        changes.iter().try_fold(Payload::NULL, |_, change| self.commit_presence(change))
+            let link = self.presence.open_connection(&identity.auth, self.time_ms);
+            self.connections.push((claims, identity, link));
+            return self.run_presence_calls();
+        }
+        if let Some(index) = self.connections.iter().position(|(other, ..)| *other == claims) {
+            let (_, identity, link) = self.connections.swap_remove(index);
+            self.presence.close_connection(link, &identity.auth, self.time_ms);
+        }
+        Ok(Payload::NULL)
     }
 
     /// Closes each connection whose token is revoked, or expires by `end_ms`, at the time at which a gateway would.
     fn close_refused_connections(&mut self, end_ms: u64) {
-        self.connections.retain(|(_, Identity { auth, expires_ms, .. })| {
+        self.connections.retain(|(_, Identity { auth, expires_ms, .. }, link)| {
             let close_ms = match self.overlay.check_revocation(auth) {
                 Ok(()) => expires_ms.filter(|time_ms| *time_ms <= end_ms),
                 Err(_) => Some(self.time_ms),
             };
             let Some(close_ms) = close_ms else { return true };
-            self.presence.set_connection(self.overlay.base().catalog(), auth, false, close_ms);
+            self.presence.close_connection(*link, auth, close_ms);
             false
         });
     }
 
-    /// Commits `change`, even if its callback fails.
-    fn commit_presence(&mut self, change: &PresenceArguments) -> CallResult {
-        let (auth, kind) = (
-            &Auth::create_for_leader(),
-            if change.is_online { CallbackKind::Online } else { CallbackKind::Offline },
-        );
-        (self.run_internal_call(auth, &kind.format_name(&change.name), change))
-            .or_else(|error| self.run_internal_call(auth, SET_PRESENCE_PROCEDURE, change).and(Err(error)))
+    /// Runs the calls of presence that are due, and returns the first failure.
+    fn run_presence_calls(&mut self) -> CallResult {
+        let mut first_error = None;
+        while let Some(call) = self.presence.take_call(self.overlay.base(), self.time_ms) {
+            let result = self.run_internal_call(&Auth::create_for_leader(), &call.format_procedure(), &call);
+            self.presence.finish_call(call, &result, self.time_ms);
+            first_error = first_error.or(result.err());
+        }
+        first_error.map_or(Ok(Payload::NULL), Err)
     }
 
     /// Claims an attempt at the occurrence that the run of `task` has queued, if any. Returns the action's name and the
@@ -379,9 +379,11 @@ impl<'a> TestApplication<'a> {
             self.check_deadline()?;
             let run_at_ms = self.overlay.get_next_task_time_ms().filter(|&time_ms| time_ms <= end_ms);
             self.close_refused_connections(run_at_ms.unwrap_or(end_ms));
-            if let Some((time_ms, change)) = self.presence.take_offline_change(run_at_ms.unwrap_or(end_ms)) {
+            if let Some(time_ms) =
+                self.presence.get_next_time_ms().filter(|it| *it <= run_at_ms.unwrap_or(end_ms))
+            {
                 self.advance_clock(time_ms);
-                match self.commit_presence(&change) {
+                match self.run_presence_calls() {
                     Err(error) if !allow_failures => return Ok(Err(error)),
                     _ => continue,
                 }

@@ -1,55 +1,73 @@
-//! The connections that a test has opened, and the changes of presence that follow from them.
+//! Reports the connections that a test has opened to the leader's own tracker of presence.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use curlew_types::internal_calls::PresenceArguments;
-use curlew_types::{Auth, Catalog, Name};
+use curlew_protocol::presence::{ListId, PresenceChange, PresenceReport, PresenceRequest};
+use curlew_replica::{LinkId, PresenceCall, PresenceTracker};
+use curlew_state::Version;
+use curlew_types::internal_calls::{SetPresenceArguments, encode_result};
+use curlew_types::{Auth, CallResult, Catalog};
 
-#[derive(Default)]
-struct OnlineSubject {
-    connection_count: usize,
-    /// The end of its last grace period.
-    offline_ms: u64,
+/// Each connection has a link of its own.
+pub struct TestPresence {
+    tracker: PresenceTracker,
+    presence_count: u8,
+    link_count: u64,
+    /// The calls that the tracker has made, last first.
+    calls: Vec<PresenceCall>,
 }
 
-/// The online subjects, by their presence's name and their own.
-#[derive(Default)]
-pub struct TestPresence(BTreeMap<(Name, Arc<str>), OnlineSubject>);
-
 impl TestPresence {
-    /// Opens or closes a connection of `auth` at `time_ms`. Returns the changes that are due at once.
-    pub fn set_connection(
-        &mut self,
-        catalog: &Catalog,
-        auth: &Auth,
-        is_open: bool,
-        time_ms: u64,
-    ) -> Vec<PresenceArguments> {
-        let mut changes = Vec::new();
-        let presences = catalog.list_presences().filter(|(_, presence)| presence.includes_roles(&auth.roles));
-        for ((name, presence), subject) in presences.zip(auth.subject.iter().cycle()) {
-            let online = self.0.entry((name.clone(), subject.clone())).or_insert_with(|| {
-                changes.push(PresenceArguments {
-                    name: name.clone(),
-                    subject: subject.clone(),
-                    is_online: true,
-                });
-                OnlineSubject::default()
-            });
-            online.connection_count =
-                online.connection_count.saturating_add_signed(if is_open { 1 } else { -1 });
-            online.offline_ms = online.offline_ms.max(time_ms + presence.get_grace_ms());
-        }
-        changes
+    pub fn new(catalog: &Catalog) -> Self {
+        let request = PresenceRequest::new(0, catalog);
+        let presence_count = request.presences.len() as u8;
+        let tracker = PresenceTracker::new(Duration::ZERO, Arc::new(request));
+        Self { tracker, presence_count, link_count: 0, calls: Vec::new() }
     }
 
-    /// Returns the subject whose grace period ends first, and when, unless that is after `end_ms`.
-    pub fn take_offline_change(&mut self, end_ms: u64) -> Option<(u64, PresenceArguments)> {
-        let expired =
-            self.0.iter().filter(|(_, online)| online.connection_count == 0 && online.offline_ms <= end_ms);
-        let (offline_ms, key) = expired.map(|(key, online)| (online.offline_ms, key)).min()?;
-        let ((name, subject), _) = self.0.remove_entry(&key.clone())?;
-        Some((offline_ms, PresenceArguments { name, subject, is_online: false }))
+    fn report_change(&mut self, link: LinkId, change: PresenceChange, time_ms: u64) {
+        let changes = (0..self.presence_count).map(|index| (index, change.clone())).collect();
+        let list = ListId { shard_id: link.0, number: 0 };
+        let report = PresenceReport { generation: 0, list, changes, backlog_ms: 0 };
+        self.tracker.handle_report(Duration::from_millis(time_ms), None, link, report);
+    }
+
+    pub fn open_connection(&mut self, auth: &Arc<Auth>, time_ms: u64) -> LinkId {
+        self.link_count += 1;
+        self.report_change(LinkId(self.link_count), PresenceChange::Connected(Arc::clone(auth)), time_ms);
+        LinkId(self.link_count)
+    }
+
+    pub fn close_connection(&mut self, link: LinkId, auth: &Auth, time_ms: u64) {
+        if let Some(subject) = auth.subject.clone() {
+            self.report_change(link, PresenceChange::Disconnected(subject), time_ms);
+        }
+        self.tracker.close_link(Duration::from_millis(time_ms), link);
+    }
+
+    /// Returns the time from which [`Self::take_call`] may have a call.
+    pub fn get_next_time_ms(&self) -> Option<u64> {
+        self.tracker.get_next_check_time().map(|check_at| check_at.as_millis() as u64)
+    }
+
+    /// Returns the next call that is due at `time_ms`. Its result goes to [`Self::finish_call`].
+    pub fn take_call(&mut self, version: &Version, time_ms: u64) -> Option<PresenceCall> {
+        if self.calls.is_empty() && self.get_next_time_ms()? <= time_ms {
+            self.calls
+                .extend(self.tracker.take_calls(Duration::from_millis(time_ms), version).into_iter().rev());
+        }
+        match self.calls.pop()? {
+            // A test deploys once, so it has no dropped presence.
+            call @ PresenceCall::Builtin(SetPresenceArguments::Transfer { .. }) => {
+                self.finish_call(call, &Ok(encode_result(&None::<()>)), time_ms);
+                self.take_call(version, time_ms)
+            }
+            call => Some(call),
+        }
+    }
+
+    pub fn finish_call(&mut self, call: PresenceCall, result: &CallResult, time_ms: u64) {
+        self.calls.extend(self.tracker.handle_reply(Duration::from_millis(time_ms), call, result));
     }
 }

@@ -29,12 +29,11 @@ fn callbacks_follow_a_subjects_first_and_last_connection() {
 
     admin.call("toggleFlag", json!({ "name": "ann" }));
     let stream = ann.open_events("room=lobby", &[]).unwrap();
-    wait_until("the change commits without its callback", || {
-        run_command(&cluster, &["log"]).contains("$setPresence")
-    });
+    wait_until("the callback has thrown", || run_command(&cluster, &["log"]).contains("flagged"));
     admin.call("toggleFlag", json!({ "name": "ann" }));
+    assert_eq!(wait_for_notes(&admin, "ann", 3), "online");
     drop(stream);
-    assert_eq!(wait_for_notes(&admin, "ann", 3), "offline");
+    assert_eq!(wait_for_notes(&admin, "ann", 4), "offline");
     assert!(list_notes(&admin, "bob").is_empty());
 }
 
