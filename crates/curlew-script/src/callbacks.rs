@@ -9,8 +9,8 @@ use curlew_types::http::{
 };
 use curlew_types::internal_calls::{
     BuiltRequest, CLAIM_ATTEMPTS_PROCEDURE, EXPIRE_RATE_WINDOWS_PROCEDURE, FINISH_ATTEMPT_PROCEDURE,
-    FinishArguments, PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE, SetPresenceArguments,
-    VERIFY_REQUEST_PROCEDURE, decode_arguments, encode_result,
+    FinishArguments, LIST_ENDPOINTS_PROCEDURE, PresenceArguments, RequestArguments, SET_PRESENCE_PROCEDURE,
+    SetPresenceArguments, VERIFY_REQUEST_PROCEDURE, decode_arguments, encode_result,
 };
 use curlew_types::limits::MAX_HTTP_HEAD_BYTES;
 use curlew_types::{
@@ -54,7 +54,12 @@ impl InternalCall<'_, '_> {
         let callback = self.transaction.catalog().get_callback(name);
         let callback = callback.map(|Callback { owner, kind, .. }| (String::from(&**owner), *kind));
         match (name, callback) {
-            (VERIFY_REQUEST_PROCEDURE, _) if auth.is_endpoint_caller() => {
+            (LIST_ENDPOINTS_PROCEDURE, _) if auth.is_endpoint_caller() => {
+                return Ok(encode_result(&Vec::from_iter(self.transaction.catalog().list_endpoints())));
+            }
+            (VERIFY_REQUEST_PROCEDURE, _) | (_, Some((_, CallbackKind::EndpointVerify)))
+                if auth.is_endpoint_caller() =>
+            {
                 let (owner, _) = self.verify_request(&decode_arguments(arguments)?)?;
                 return Ok(encode_result(&CallbackKind::EndpointHandler.format_name(&owner)));
             }

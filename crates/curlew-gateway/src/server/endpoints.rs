@@ -1,17 +1,72 @@
 //! Converts the requests and responses of the application's endpoints, which are served under `/v1/http/`.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use curlew_types::http::{HttpResponse, InboundRequest};
-use curlew_types::internal_calls::decode_result;
-use curlew_types::{CallError, Payload, SystemCode};
+use curlew_types::internal_calls::{
+    LIST_ENDPOINTS_PROCEDURE, VERIFY_REQUEST_PROCEDURE, decode_result, encode_arguments,
+};
+use curlew_types::{Arguments, CallError, CallResult, CallbackKind, Endpoint, Name, Payload, SystemCode};
 use hyper::Response;
 use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 
 use crate::validation::create_malformed_error;
 
 pub(super) const ENDPOINT_PATH_PREFIX: &str = "/v1/http/";
+/// The age at which the next request fetches the routes again.
+const MAX_ROUTE_AGE: Duration = Duration::from_secs(1);
+
+type Routes = Arc<[(Name, Endpoint)]>;
+
+/// A recent copy of the endpoints' routes, with the time at which it was last asked for. It only chooses the procedure
+/// whose share of a node's time a request uses. The node matches each request itself, so the copy may be outdated.
+#[derive(Default)]
+pub(super) struct RouteCache(Mutex<Option<(Instant, Routes)>>);
+
+impl RouteCache {
+    /// Runs the `verify` of `request`, which `arguments` encode, with `send_query`. Returns the name of its handler.
+    pub async fn verify_request<F: Future<Output = CallResult>>(
+        &self,
+        request: &InboundRequest,
+        arguments: &Arguments,
+        send_query: impl Fn(Arc<str>, Arguments) -> F,
+    ) -> Result<Arc<str>, CallError> {
+        // After a deploy, or from a node of 0.4.0.
+        let is_unknown = |error: &CallError| error.system_code() == Some(SystemCode::UnknownProcedure);
+        let (mut routes, is_due) = self.read_routes();
+        if is_due {
+            match send_query(LIST_ENDPOINTS_PROCEDURE.into(), encode_arguments(&())).await {
+                Ok(result) => routes = decode_result(&result)?,
+                Err(error) if is_unknown(&error) || error.system_code() == Some(SystemCode::Overloaded) => {}
+                Err(error) => return Err(error),
+            }
+            *self.0.lock() = Some((Instant::now(), Arc::clone(&routes)));
+        }
+        let found = Endpoint::find_match(routes.iter().map(|(name, endpoint)| (name, endpoint)), request);
+        if let Some((name, _)) = found {
+            match send_query(CallbackKind::EndpointVerify.format_name(name).into(), arguments.clone()).await {
+                Err(error) if is_unknown(&error) => {}
+                result => return decode_result(&result?),
+            }
+        }
+        decode_result(&send_query(VERIFY_REQUEST_PROCEDURE.into(), arguments.clone()).await?)
+    }
+
+    /// Returns the routes, and whether the caller is to fetch them again.
+    fn read_routes(&self) -> (Routes, bool) {
+        let Some((requested_at, routes)) = &mut *self.0.lock() else { return (Routes::default(), true) };
+        let is_due = requested_at.elapsed() >= MAX_ROUTE_AGE;
+        if is_due {
+            *requested_at = Instant::now();
+        }
+        (Arc::clone(routes), is_due)
+    }
+}
 
 /// Returns the request with `head`, whose path starts with [`ENDPOINT_PATH_PREFIX`], and `body`.
 pub(super) fn convert_request(head: &Parts, body: Vec<u8>) -> Result<InboundRequest, CallError> {

@@ -13,7 +13,7 @@ use curlew_protocol::http::{
     ClockReading, ONLY_ATTEMPT_HEADER, SENT_TIME_HEADER, SentTimeRefusal, UPLOAD_TIME_HEADER,
 };
 use curlew_protocol::link::{Call, CallMode, NodeStatus};
-use curlew_types::internal_calls::{VERIFY_REQUEST_PROCEDURE, decode_result, encode_arguments};
+use curlew_types::internal_calls::encode_arguments;
 use curlew_types::limits::{MAX_DEPLOY_BYTES, MAX_REQUEST_BYTES};
 use curlew_types::{
     Arguments, Auth, CallError, CallId, CallResult, Cursor, Dialect, Epoch, ErrorOutcome, Payload, SystemCode,
@@ -26,7 +26,9 @@ use tokio::sync::Semaphore;
 
 use super::body::{BodyReader, IncomingBody, reserve_response};
 use super::console;
-use super::endpoints::{ENDPOINT_PATH_PREFIX, add_sandbox_headers, convert_request, convert_response};
+use super::endpoints::{
+    ENDPOINT_PATH_PREFIX, RouteCache, add_sandbox_headers, convert_request, convert_response,
+};
 use super::input_age::InputAge;
 use super::log_stream::open_log_stream;
 use super::mailbox::{CallResponder, Handover, Mailbox, ShardMessage};
@@ -84,6 +86,7 @@ pub(super) struct Router {
     rate_limits: RateLimits,
     exporter: Exporter,
     revocation_checks: Semaphore,
+    endpoint_routes: RouteCache,
 }
 
 /// Returns what a retry repeats of the request with `head`, unless all clients send that request alike.
@@ -105,6 +108,7 @@ impl Router {
             mailboxes,
             exporter: Exporter::register(&config.metrics),
             revocation_checks: Semaphore::new(MAX_REVOCATION_CHECKS),
+            endpoint_routes: RouteCache::default(),
             rate_limits: config.rate_limits.clone(),
             tokens: config.tokens.clone(),
             token_workers,
@@ -417,18 +421,23 @@ impl Router {
         let caller = Caller::identify(&auth, client.address);
         let mut body = self.bodies.read(incoming, MAX_REQUEST_BYTES, caller.clone()).await?;
         input_age.check_request()?;
-        let arguments = encode_arguments(&convert_request(&head, std::mem::take(&mut body.bytes))?);
-        let send_call = |name, mode| {
-            let call =
-                Call { auth: Arc::clone(&auth), name, arguments: arguments.clone(), mode, refusal: None };
+        let mut request = convert_request(&head, std::mem::take(&mut body.bytes))?;
+        let arguments = encode_arguments(&request);
+        // The reservation of `body` covers only the copy in `arguments`.
+        request.body = Bytes::new();
+        let send_call = |name, arguments, mode| {
+            let call = Call { auth: Arc::clone(&auth), name, arguments, mode, refusal: None };
             self.forward_call(call, read_call_options(&head.headers), client, input_age)
         };
-        let handler_name =
-            send_call(VERIFY_REQUEST_PROCEDURE.into(), CallMode::Query { after: None }).await.0?;
+        let send_query = |name, arguments| {
+            let reply = send_call(name, arguments, CallMode::Query { after: None });
+            async { reply.await.0 }
+        };
+        let handler_name = self.endpoint_routes.verify_request(&request, &arguments, send_query).await?;
         let call_id = CallId::Generated(rand::random());
         let mode =
             CallMode::Any { call_id, fingerprint: 0, after: None, epoch: Epoch::default(), sent_ms: 0 };
-        let response = match send_call(decode_result(&handler_name)?, mode).await {
+        let response = match send_call(handler_name, arguments, mode).await {
             (Ok(result), _) => convert_response(&result)?,
             (Err(error), cursor) => create_call_response(Err(add_random_retry_hint(error)), cursor, false),
         };

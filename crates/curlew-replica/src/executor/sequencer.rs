@@ -376,12 +376,21 @@ impl Sequencer {
         }
     }
 
-    /// Adds the record of a run that failed with `error`.
+    /// Adds the record of a run that failed with `error`, unless its rate limit refuses the call.
     fn commit_failure(&self, overlay: &mut Overlay, id: EntryId, error: CallError) -> Verdict {
         let time_ms = self.table[id].inputs.time_ms;
         match &self.table[id].work {
             Work::Call(received) => {
-                overlay.begin(time_ms).commit_call(received.mutation.as_origin(), Err(error.clone()))
+                let (call, mut transaction) = (&*received.mutation, overlay.begin(time_ms));
+                // The run's reads are not validated, and other calls may have used up the limit since.
+                if let (Some(limit), Some(subject)) =
+                    (transaction.catalog().get_rate_limit(&call.name), &call.auth.subject)
+                    && let Err(refusal) = transaction.check_rate_limit(&call.name, subject, limit)
+                    && refusal.outcome == ErrorOutcome::NotExecuted
+                {
+                    return Verdict::Refused(refusal);
+                }
+                transaction.commit_call(call.as_origin(), Err(error.clone()))
             }
             Work::Task(selected) => {
                 let task = overlay.read_task_at(&selected.position).expect("an admitted task is stored");

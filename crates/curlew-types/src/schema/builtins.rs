@@ -228,6 +228,7 @@ static BUILTIN_PROCEDURES: LazyLock<Vec<Procedure>> = LazyLock::new(|| {
         declare(GET_DEPLOY_PROGRESS_PROCEDURE, ProcedureKind::Query, Vec::new()),
         declare(CANCEL_DEPLOY_PROCEDURE, ProcedureKind::Mutation, Vec::new()),
         declare_internal_procedure(internal_calls::VERIFY_REQUEST_PROCEDURE, ProcedureKind::Query),
+        declare_internal_procedure(internal_calls::LIST_ENDPOINTS_PROCEDURE, ProcedureKind::Query),
         declare_internal_procedure(internal_calls::CLAIM_ATTEMPTS_PROCEDURE, ProcedureKind::Mutation),
         declare_internal_procedure(internal_calls::FINISH_ATTEMPT_PROCEDURE, ProcedureKind::Mutation),
         declare_internal_procedure(internal_calls::SET_PRESENCE_PROCEDURE, ProcedureKind::Mutation),

@@ -199,23 +199,22 @@ impl Catalog {
 }
 
 impl Catalog {
-    /// Returns the endpoint of `request` with its export name. Of two that match, the one with the first literal
-    /// segment in place of a parameter wins.
-    pub fn find_endpoint(&self, request: &InboundRequest) -> Result<(&Name, &Endpoint), CallError> {
-        let matches = self.list_integrations().filter_map(|(name, integration)| match integration {
-            Integration::Endpoint(endpoint) if endpoint.matches_request(request) => Some((name, endpoint)),
+    /// Returns the endpoints with their export names.
+    pub fn list_endpoints(&self) -> impl Iterator<Item = (&Name, &Endpoint)> {
+        self.list_integrations().filter_map(|(name, integration)| match integration {
+            Integration::Endpoint(endpoint) => Some((name, endpoint)),
             _ => None,
-        });
-        matches
-            .min_by_key(|(_, endpoint)| {
-                Vec::from_iter(endpoint.list_literals().map(|literal| literal.is_none()))
-            })
-            .ok_or_else(|| {
-                CallError::system(
-                    SystemCode::NotFound,
-                    "the application has no endpoint with this method and path",
-                )
-            })
+        })
+    }
+
+    /// Returns the endpoint of `request` with its export name.
+    pub fn find_endpoint(&self, request: &InboundRequest) -> Result<(&Name, &Endpoint), CallError> {
+        Endpoint::find_match(self.list_endpoints(), request).ok_or_else(|| {
+            CallError::system(
+                SystemCode::NotFound,
+                "the application has no endpoint with this method and path",
+            )
+        })
     }
 }
 

@@ -24,6 +24,17 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// Returns the one of `endpoints` that serves `request`, with its export name. Of two that match, the one with the
+    /// first literal segment in place of a parameter wins.
+    pub fn find_match<'a>(
+        endpoints: impl Iterator<Item = (&'a Name, &'a Self)>,
+        request: &InboundRequest,
+    ) -> Option<(&'a Name, &'a Self)> {
+        endpoints.filter(|(_, endpoint)| endpoint.matches_request(request)).min_by_key(|(_, endpoint)| {
+            Vec::from_iter(endpoint.list_literals().map(|literal| literal.is_none()))
+        })
+    }
+
     fn list_segments(&self) -> impl Iterator<Item = &str> {
         self.path.split('/').skip(1)
     }
@@ -58,7 +69,7 @@ impl Endpoint {
         self.method == other.method && self.list_literals().eq(other.list_literals())
     }
 
-    pub(super) fn matches_request(&self, request: &InboundRequest) -> bool {
+    fn matches_request(&self, request: &InboundRequest) -> bool {
         let is_match = |(literal, segment): (Option<&str>, &String)| {
             literal.map_or(!segment.is_empty(), |literal| literal == segment)
         };

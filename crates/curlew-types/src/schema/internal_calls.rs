@@ -12,8 +12,10 @@ use crate::http::{AttemptOutcome, OutboundRequest};
 use crate::{ADMIN_ROLE, Arguments, Auth, CallError, Dialect, Name, Payload, SystemCode, TaskId};
 
 /// A query that takes an [`InboundRequest`](crate::http::InboundRequest), runs its endpoint's `verify`, and returns
-/// the name of that endpoint's handler.
+/// the name of that endpoint's handler. Any endpoint's `verify` callback does the same, in its own share of a node's time.
 pub const VERIFY_REQUEST_PROCEDURE: &str = "$verifyRequest";
+/// A query that returns the name and the [`Endpoint`](crate::Endpoint) of each endpoint.
+pub const LIST_ENDPOINTS_PROCEDURE: &str = "$listEndpoints";
 /// A mutation that takes [`ClaimArguments`], and claims an attempt at each occurrence that is still queued.
 pub const CLAIM_ATTEMPTS_PROCEDURE: &str = "$claimAttempts";
 /// A mutation that takes [`FinishArguments`]. Unlike an action's handler callback, it stores a final response for a

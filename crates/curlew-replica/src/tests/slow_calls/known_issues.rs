@@ -142,17 +142,13 @@ fn a_slow_call_with_a_rate_limit_deletes_at_the_data_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: concurrent calls that time out exceed a rate limit")]
 fn concurrent_calls_that_reach_the_time_limit_stay_within_a_rate_limit() {
     let mut leader = start_extended_leader();
     (1..=2).for_each(|number| leader.send_call(create_admin_call("ann", "spinLimited", number, "{}")));
     leader.run_all_jobs();
-    let outcomes = leader.list_outcomes();
-    assert_eq!(outcomes[0], (1, "time_limit_exceeded"));
-    assert!(
-        !outcomes.contains(&(2, "time_limit_exceeded")),
-        "known issue: concurrent calls that time out exceed a rate limit"
-    );
+    assert_eq!(leader.list_outcomes(), [(1, "time_limit_exceeded")]);
+    assert_eq!(leader.refusals.len(), 1);
+    assert!(format!("{:?}", leader.refusals).contains("rate_limited"), "{:?}", leader.refusals);
 }
 
 #[test]

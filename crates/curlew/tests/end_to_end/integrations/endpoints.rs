@@ -1,10 +1,14 @@
 //! Requests to an application's endpoints.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::blocking::Response;
 use ring::hmac;
 
 use super::*;
+use crate::deploys::deploy_source;
 use crate::security::start_restricted_gateway;
 
 fn send_request(url: &str, target: &str, key: &str, body: &[u8]) -> Response {
@@ -62,6 +66,7 @@ fn a_refused_or_failed_request_changes_nothing() {
         "send.handler",
         "driverPresence.onOnline",
         "$verifyRequest",
+        "$listEndpoints",
         "$setPresence",
         "$claimAttempts",
     ] {
@@ -81,4 +86,66 @@ fn a_refused_or_failed_request_changes_nothing() {
     run_command(&cluster, &["pause", "echo"]);
     assert_eq!(get_status("/echo/a", KEY), 423);
     assert!(list_notes(&admin, "echo").is_empty());
+}
+
+#[test]
+fn an_overloaded_endpoint_gets_no_request_to_another_refused() {
+    const SOURCE: &str = r#"
+        import { endpoint } from "@curlew/server";
+        const verify = () => Array.from({ length: 100_000 }, (_, index) => String(index)).includes("");
+        export const slow = endpoint({ method: "POST", path: "/slow/:id", verify, handler() {} });
+        export const idle = endpoint({ method: "POST", path: "/idle", verify: () => true, handler() {} });"#;
+    const PROBE_COUNT: usize = 100;
+    let mut cluster = prepare_cluster(1, "", &["--query-threads=2"]);
+    cluster.start_all().unwrap();
+    deploy_source(&cluster, SOURCE, &[]).unwrap();
+    let (client, url) = (create_http_client(), &cluster.urls()[0]);
+    let is_refused = |path: &str| {
+        let response = client.post(format!("{url}/v1/http/{path}")).send();
+        std::thread::sleep(Duration::from_millis(20));
+        response.is_ok_and(|response| response.status() == 429)
+    };
+    let (is_overloaded, probe_count, refusal_count) =
+        (AtomicBool::new(false), AtomicUsize::new(0), AtomicUsize::new(0));
+    let deadline = Instant::now() + TIMEOUT;
+    let is_running = || probe_count.load(Ordering::Relaxed) < PROBE_COUNT && Instant::now() < deadline;
+    std::thread::scope(|scope| {
+        for _ in 0..150 {
+            scope.spawn(|| {
+                while is_running() {
+                    is_overloaded
+                        .fetch_or(is_refused(&format!("slow/{}", rand::random::<u32>())), Ordering::Relaxed);
+                }
+            });
+        }
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while is_running() {
+                    refusal_count.fetch_add(is_refused("idle").into(), Ordering::Relaxed);
+                    probe_count.fetch_add(is_overloaded.load(Ordering::Relaxed).into(), Ordering::Relaxed);
+                }
+            });
+        }
+    });
+    assert!(is_overloaded.into_inner());
+    assert_eq!(refusal_count.into_inner(), 0);
+}
+
+#[test]
+fn a_request_reaches_its_endpoint_right_after_a_deploy_changes_the_routes() {
+    let cluster = start_empty_cluster(1);
+    for (name, path) in [("first", "a"), ("renamed", "a"), ("renamed", "b")] {
+        let source = format!(
+            r#"import {{ endpoint }} from "@curlew/server";
+            export const {name} = endpoint({{ method: "POST", path: "/{path}", verify: () => true, handler() {{}} }});"#
+        );
+        deploy_source(&cluster, &source, &[]).unwrap();
+        for target in ["a", "b"] {
+            let status = send_request(&cluster.urls()[0], &format!("/{target}"), KEY, b"").status();
+            assert!(
+                if target == path { status.is_success() } else { status == 404 },
+                "{name} {target}: {status}"
+            );
+        }
+    }
 }
