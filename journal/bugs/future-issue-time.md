@@ -22,6 +22,10 @@ gets `unavailable` if the time is further ahead. An issue time after `exp` is `i
 A token that was issued within the issuer's lead before the revocation, and not yet used, has the same claims as one that a correct issuer made just after it.
 No check can tell them apart, and `a_revocation_covers_an_unused_token_from_a_fast_clock` is expected to fail. Cluster time can also trail a gateway's clock by some milliseconds.
 
+Extending each revocation by the 3 s that a request may wait was weighed again, and rejected. Take two runs with a revocation at time T. In one, an issuer that is 2 s ahead signs at T, and the token is first used at T + 2 s.
+In the other, a correct issuer signs at T + 2 s. Every process receives the same bytes at the same times, and the first token must be refused while the second must work.
+Any margin only chooses which run is wrong. It would refuse, with a final error, the login after a password change, as [Entra's backdating](entra-login-after-revocation.md) did, and an issuer that is further ahead would still pass.
+
 ## Cost
 
 A new token from a clock that is ahead, the command line's included, works only after that lead.

@@ -79,11 +79,9 @@ impl FetchState {
 fn find_signing_key<'a>(
     keys: impl IntoIterator<Item = &'a PublicKey>,
     token: &TokenParts<'_>,
-) -> Option<KeyFingerprint> {
+) -> Option<&'a PublicKey> {
     let checks = keys.into_iter().filter_map(|key| Some((key, key.check_signature(token)?)));
-    checks
-        .take(MAX_CANDIDATE_KEY_COUNT)
-        .find_map(|(key, is_valid)| is_valid.then(|| key.compute_fingerprint()))
+    checks.take(MAX_CANDIDATE_KEY_COUNT).find_map(|(key, is_valid)| is_valid.then_some(key))
 }
 
 impl KeySet {
@@ -207,7 +205,7 @@ impl TokenAuthority for KeySet {
         }
         let find_key = || {
             let keys = Arc::clone(&self.keys.read());
-            find_signing_key(&*keys, &token)
+            find_signing_key(&*keys, &token).map(|key| key.compute_fingerprint(&self.issuer.issuer))
         };
         let mut fingerprint = find_key();
         // A service may replace a key and keep its `kid`.
@@ -225,7 +223,7 @@ impl TokenAuthority for KeySet {
     }
 
     fn has_key(&self, fingerprint: KeyFingerprint) -> bool {
-        self.keys.read().iter().any(|key| key.compute_fingerprint() == fingerprint)
+        self.keys.read().iter().any(|key| key.compute_fingerprint(&self.issuer.issuer) == fingerprint)
     }
 
     fn get_generation(&self) -> u64 {

@@ -63,9 +63,9 @@ impl PublicKey {
         is_for_signatures.then_some(Self { id, algorithm, material })
     }
 
-    /// Identifies the key itself, whatever its id and its encoding are.
-    pub(crate) fn compute_fingerprint(&self) -> KeyFingerprint {
-        KeyFingerprint::compute(&self.material)
+    /// Identifies the key as one of `issuer`, whatever its id and its encoding are. Issuers may share a key.
+    pub(crate) fn compute_fingerprint(&self, issuer: &str) -> KeyFingerprint {
+        KeyFingerprint::compute((issuer, &self.material))
     }
 
     /// Returns whether the key has signed `token`, or `None` without a check if the token names another `kid` or `alg`.

@@ -35,8 +35,9 @@ impl LoginServices {
                 issuer,
                 jwks_url: url.to_string(),
                 audience: Some(Strings::List(options.jwt_audience.clone())),
-                roles_claim: None,
                 subject_prefix: Some(String::new()),
+                requires_aud: true,
+                ..Issuer::default()
             }
         }));
         let mut key_sets = Vec::<Arc<KeySet>>::new();

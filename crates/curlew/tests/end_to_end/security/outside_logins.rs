@@ -1,6 +1,6 @@
 //! Tokens of an outside login service, whose keys a mock server on loopback publishes.
 
-mod known_issues;
+mod providers;
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
