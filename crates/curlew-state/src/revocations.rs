@@ -3,10 +3,28 @@
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::{Auth, CallError, Revocation, Seq};
 
+use crate::batch::ApplyRules;
 use crate::encoding::{build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::size_limit::count_entry_bytes;
 use crate::store::{REVOCATIONS_BY_SEQ_TREE, REVOCATIONS_TREE, ReadStore, WriteStore};
 use crate::{Overlay, Version};
+
+/// How many earlier revocations of a subject its entry keeps apart.
+const MAX_EARLIER_REVOCATION_COUNT: usize = 4;
+
+/// Returns a subject's revocations, oldest first. Each is a time, and the first record that may have revoked through it.
+fn list_subject_revocations(store: &impl ReadStore, key: &[u8]) -> Vec<(u64, Seq)> {
+    let Some(value) = store.get(REVOCATIONS_TREE, key) else { return Vec::new() };
+    let ((time_ms, seq), rest) =
+        postcard::take_from_bytes::<(u64, Seq)>(value).expect("a revocation starts with a time and a record");
+    if !rest.is_empty() {
+        return [decode_value(rest), vec![(time_ms, seq)]].concat();
+    }
+    // `ClusterVersion::FIRST` keeps only the fact that there were earlier ones.
+    let index_value = store.get(REVOCATIONS_BY_SEQ_TREE, &build_numbered_key(seq.0, key));
+    let has_earlier = index_value.is_some_and(|value| decode_value::<(u64, Option<Seq>)>(value).1.is_some());
+    vec![(time_ms, if has_earlier { Seq(0) } else { seq })]
+}
 
 /// Stores a revocation's time, which is all that later calls on an overlay read, and returns it. That is
 /// `time_ms`, or the time of the subject's previous revocation if it is later: no token becomes valid again.
@@ -16,7 +34,8 @@ pub(crate) fn write_pending_revocation(store: &mut impl WriteStore, subject: &st
     time_ms
 }
 
-/// Returns by how much revoking `subject` grows the data, at most. A later revocation only replaces numbers.
+/// Returns by how much revoking `subject` grows the data, at most. A later revocation is never refused, and adds only
+/// the numbers of up to [`MAX_EARLIER_REVOCATION_COUNT`] earlier ones.
 pub(crate) fn count_revocation_bytes(store: &impl ReadStore, subject: &str) -> i64 {
     /// The two values, each of a time and a record's number, and the number in one key.
     const MAX_NUMBER_BYTES: usize = 48;
@@ -27,16 +46,31 @@ pub(crate) fn count_revocation_bytes(store: &impl ReadStore, subject: &str) -> i
 }
 
 /// Applies the revocation of `subject` by record `seq`.
-pub(crate) fn apply_revocation(store: &mut impl WriteStore, subject: &str, seq: Seq, time_ms: u64) {
+pub(crate) fn apply_revocation(
+    store: &mut impl WriteStore,
+    subject: &str,
+    seq: Seq,
+    time_ms: u64,
+    rules: ApplyRules,
+) {
     let key = subject.as_bytes();
     let previous_seq = store.get(REVOCATIONS_TREE, key).map(|value| decode_value::<(u64, Seq)>(value).1);
     if previous_seq == Some(seq) {
         return;
     }
+    let mut value = encode_value(&(time_ms, seq)).to_vec();
     if let Some(previous_seq) = previous_seq {
+        if rules == ApplyRules::Current {
+            let mut earlier = list_subject_revocations(store, key);
+            if earlier.len() > MAX_EARLIER_REVOCATION_COUNT {
+                // The later time with the earlier record refuses every token that either did.
+                earlier[0].1 = earlier.remove(0).1;
+            }
+            value.extend_from_slice(&encode_value(&earlier));
+        }
         store.delete(REVOCATIONS_BY_SEQ_TREE, &build_numbered_key(previous_seq.0, key));
     }
-    store.put(REVOCATIONS_TREE, key, &encode_value(&(time_ms, seq)));
+    store.put(REVOCATIONS_TREE, key, &value);
     store.put(
         REVOCATIONS_BY_SEQ_TREE,
         &build_numbered_key(seq.0, key),
@@ -65,12 +99,11 @@ impl Version {
         check_revocation(self.store(), auth)
     }
 
-    /// Like [`Self::check_revocation`], but passes if the subject's last revocation is not before record `seq`.
+    /// Like [`Self::check_revocation`], with only the revocations that may precede record `seq`.
     pub fn check_revocation_before(&self, auth: &Auth, seq: Seq) -> Result<(), CallError> {
         auth.check_revocation(|subject| {
-            let (time_ms, revocation_seq): (u64, Seq) =
-                decode_value(self.store().get(REVOCATIONS_TREE, subject.as_bytes())?);
-            (revocation_seq < seq).then_some(time_ms)
+            let revocations = list_subject_revocations(self.store(), subject.as_bytes()).into_iter();
+            revocations.filter(|(_, revocation_seq)| *revocation_seq < seq).map(|(time_ms, _)| time_ms).max()
         })
     }
 

@@ -249,9 +249,9 @@ impl State {
             let (RecordView { seq, time_ms, .. }, trees) = (&batch.records[*record_index], &mut self.trees);
             match *effect {
                 Effect::AdvanceSerial { table, serial } => rows::write_serial(trees, table, serial),
-                Effect::Revoke { subject } => apply_revocation(trees, subject, *seq, *time_ms),
+                Effect::Revoke { subject } => apply_revocation(trees, subject, *seq, *time_ms, batch.rules),
                 Effect::RevokeThrough { subject, time_ms: through_ms } => {
-                    apply_revocation(trees, subject, *seq, through_ms.max(*time_ms));
+                    apply_revocation(trees, subject, *seq, through_ms.max(*time_ms), batch.rules);
                 }
                 Effect::SetPaused { name, is_paused } => write_pause(trees, name, is_paused),
                 Effect::WriteBuiltinEntry { table, key, value } => table.write_entry(trees, key, value),

@@ -222,7 +222,6 @@ fn a_revocation_covers_an_unused_token_from_a_fast_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a second revocation reveals a stored result to a revoked token")]
 fn a_revoked_token_never_reads_the_stored_result_of_a_later_call() {
     let cluster = start_cluster_with_flags(1, &[]);
     let (admin, old_caller) =
@@ -239,6 +238,6 @@ fn a_revoked_token_never_reads_the_stored_result_of_a_later_call() {
     let response = send_keyed_call(&old_caller);
     assert_eq!(
         response.status, 401,
-        "known issue: a second revocation reveals a stored result to a revoked token: {response:?}"
+        "a second revocation reveals a stored result to a revoked token: {response:?}"
     );
 }
