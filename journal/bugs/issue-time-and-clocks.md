@@ -19,7 +19,7 @@ the cluster time, it now refuses with `unavailable` the connections and held cal
 **What remains of TG8.** If the old token expires before the new one's issue time, neither may be used in between, and the connection closes: one would outlive its `exp`, or the other a revocation. The TypeScript client refreshes
 at least 60 s early, unless a token lives under 4 minutes. `refresh_keeps_the_connection_if_the_issuers_lead_exceeds_the_old_tokens_lifetime` is expected to fail. The reproduction of TG8 has such a token,
 and passes once that lives for 100 s. Suspending the connection, as for [an upload](upload-outlasts-token.md), would gain nothing: it could serve no call and no event in that time,
-and would look alive to its user.
+and would look alive to its user. It was [built later](refresh-after-expiry.md).
 
 **Tests.** In `tokens`: `fast_gateway_clock_does_not_activate_a_token_ahead_of_the_cluster_time`,
 `admin_token_from_a_later_time_is_accepted_only_until_the_cluster_time_is_known` and `old_token_serves_calls_until_the_distant_issue_time_of_the_new_one`.
@@ -36,6 +36,7 @@ No fix was tried. The gateway sees exactly what it sees in TG3: its own clock an
 The two voters cannot tell a slow clock from a fast one either.
 
 `one_slow_clock_keeps_cluster_time_within_the_activation_delay_of_a_new_token`, in curlew-replica's `router::members`, is expected to fail. It tests the estimate, and runs no gateway.
+[Floors](slow-clock-among-two-voters.md) later fixed all but a restart of both voters.
 
 ## TZ3: a small clock lead slowed bulk commands
 

@@ -57,8 +57,9 @@ pub(super) enum PendingToken {
     Revocation(Identity, Position),
 }
 
-/// The state of a connection whose token expired during a large message, behind which its `authenticate` waits.
-/// It gets no later event, and its messages are deferred, until a new token takes effect.
+/// The state of a connection whose token expired during a large message, behind which its `authenticate` waits, or
+/// before the issue time of its next token. It gets no later event, and its messages are deferred, until a new
+/// token takes effect.
 pub(super) struct Suspension {
     /// The frontier at the expiry, or at an earlier refresh whose checks had not finished.
     pub since: Position,

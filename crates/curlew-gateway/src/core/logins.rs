@@ -39,17 +39,23 @@ pub(super) fn handle_token_result(
     frames::handle_deferred_messages(shard, id);
 }
 
-/// Closes connection `id`, whose token has expired, or suspends it if a large message is arriving.
+/// Closes connection `id`, whose token has expired. It is suspended instead if a large message is arriving, or if its
+/// next token waits for its issue time.
 pub(super) fn handle_token_deadline(shard: &mut ShardState, id: ConnectionId) {
     let connection = &mut shard.connections[id];
+    let activation_time = connection.get_activation_time();
+    let deadline = activation_time.unwrap_or_default().max(shard.now) + shard.config.hello_timeout;
+    if let (Some(suspension), Some(_)) = (&mut connection.suspension, activation_time) {
+        suspension.deadline = deadline;
+        return;
+    }
     let can_suspend = connection.features.progress
-        && connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES
+        && (connection.reader.get_buffered_bytes() >= MIN_PROGRESS_BYTES || activation_time.is_some())
         && connection.phase == Phase::Open
         && !connection.is_revoked
         && connection.suspension.is_none();
     match shard.stream.get_frontier().filter(|_| can_suspend) {
         Some(frontier) => {
-            let deadline = shard.now + shard.config.hello_timeout;
             let since = (connection.get_recheck_start())
                 .or(connection.get_refresh().map(|(_, since)| since))
                 .unwrap_or(frontier.position);

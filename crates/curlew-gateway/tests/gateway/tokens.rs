@@ -256,18 +256,20 @@ fn refusal_of_an_early_token_names_the_cluster_time() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the old token expired before the new one's issue time")]
 fn refresh_keeps_the_connection_if_the_issuers_lead_exceeds_the_old_tokens_lifetime() {
-    let mut simulation =
-        start_listener(mint_token("ann", &[], START_UNIX_TIME_MS, Duration::from_secs(5)), "a");
-    let token = mint_token("ann", &[], START_UNIX_TIME_MS + 10_000, HOUR);
-    simulation.send(0, ClientFrame::Authenticate { token });
-    let transcript = simulation.read_transcript(0, 11_000);
-    assert_eq!(
-        transcript,
-        ["authenticated"],
-        "known issue: the old token expired before the new one's issue time"
-    );
+    for (lifetime_ms, lead_ms) in [(5_000, 10_000), (1_000, 2_500), (1_000, 14_000)] {
+        let token = mint_token("ann", &[], START_UNIX_TIME_MS, Duration::from_millis(lifetime_ms));
+        let mut simulation = start_listener(token, "a");
+        let token = mint_token("ann", &[], START_UNIX_TIME_MS + lead_ms, HOUR);
+        simulation.send(0, ClientFrame::Authenticate { token });
+        assert!(simulation.read_transcript(0, lifetime_ms + 100).is_empty());
+        // No token is valid now, so the call waits.
+        simulation.call_emit(0, "b");
+        assert!(simulation.read_transcript(0, lead_ms - lifetime_ms - 500).is_empty());
+        let mut transcript = simulation.read_transcript(0, 1_000);
+        transcript.sort();
+        assert_eq!(transcript, ["authenticated", "result 1"], "{lead_ms}");
+    }
 }
 
 /// Returns a simulation whose gateway's clock is `lead_ms` ahead of the cluster time.
