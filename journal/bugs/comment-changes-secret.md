@@ -1,4 +1,4 @@
-# A comment line in the secret file changes the secret (open)
+# A comment line in the secret file changed the secret
 
 **Found by** an independent model tester of the core, on 0.4.0.
 
@@ -12,8 +12,17 @@ The parser splits only at `accept` lines, because a secret may have several line
 
 ## Fix
 
-None has been tried. A reload that shares no secret with the previous file could be refused.
+The parser ignores lines that start with `#`, and the indentation of `accept`. Other stray text cannot be told from a secret of several lines, such as the output of `openssl rand -base64 64`.
+So a reload is refused if the current secret is only a part of a new one.
 
-## Test
+A cluster of 0.4.0 may have run with a comment from its first day, and then has keys of the whole text. Refusing that file would stop its upgrade, and only ignoring the comment would end its tokens.
+So the whole text stays an accepted secret. A peer of 0.4.0 knows no other, and so a dialer that is refused now tries its further secrets.
 
-`end_to_end::a_secret_file_with_a_comment_line_keeps_its_secret_or_is_refused` is expected to fail.
+## Cost
+
+A dial with a wrong secret takes one connection for each secret of the file. In such a cluster, nodes of 0.4.0 refuse the tokens and the gateway credentials that the new command line makes, and have another hash of `--env-file`, until they are upgraded.
+
+## Tests
+
+`a_secret_file_with_a_comment_line_keeps_its_secret_or_is_refused` now reloads both kinds of file on a node. `comments_and_an_indented_accept_change_no_key` and
+`a_secret_of_several_lines_or_with_a_comment_sign_stays_accepted` test the parser, and `a_dialer_tries_its_accepted_secrets` the handshake.

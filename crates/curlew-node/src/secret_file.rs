@@ -43,6 +43,12 @@ pub(crate) fn watch_secret(path: &Path, config: &TransportConfig) {
                         "keeping the previous secret: a change to or from a gateway credential needs a restart"
                     );
                 }
+                Ok(new_secret) if secret.is_extended_by(&new_secret) => {
+                    tracing::warn!(
+                        "keeping the previous secret: the file has other text beside it; start a further secret's line \
+                         with `accept `, and a comment's line with `#`"
+                    );
+                }
                 Ok(new_secret) if secret.replace(&new_secret) => {
                     open_sessions.close_retired_sessions(&secret);
                     tracing::info!(generation = secret.get_generation(), "reloaded the secret");

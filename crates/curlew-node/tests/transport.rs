@@ -445,6 +445,13 @@ fn a_wrong_secret_is_refused() {
 }
 
 #[test]
+fn a_dialer_tries_its_accepted_secrets() {
+    let node = TestNode::start(create_config("n1"));
+    let secret = format!("{}\naccept {SECRET}", SECRET.replace('0', "1")).parse().unwrap();
+    assert!(dial_gateway_link(&TransportConfig { secret, ..create_config("g1") }, &node.address).is_ok());
+}
+
+#[test]
 fn a_wrong_name_and_a_reflection_are_refused() {
     let (first, second) = (TestNode::start(create_config("n1")), TestNode::start(create_config("n2")));
     first.set_peer("n3", &second.address);

@@ -54,7 +54,7 @@ impl ClusterSecret {
     }
 
     /// Parses the contents of a secret file: the primary secret, then any lines `accept SECRET`.
-    /// A byte-order mark and surrounding whitespace are ignored.
+    /// A byte-order mark, surrounding whitespace and lines that start with `#` are ignored.
     pub fn parse(text: &str) -> Result<Self, SecretError> {
         let secret = Self::parse_for_gateway(text)?;
         if secret.is_gateway_credential() { Err(SecretError::GatewayCredential) } else { Ok(secret) }
@@ -62,13 +62,25 @@ impl ClusterSecret {
 
     /// Like [`Self::parse`], but also takes a gateway credential.
     pub fn parse_for_gateway(text: &str) -> Result<Self, SecretError> {
-        let separator = format!("\n{ACCEPT_PREFIX}");
-        let texts = text.trim_start_matches('\u{feff}').split(&separator).map(str::trim);
-        let check_length = |text: &str| match text.len() {
-            length @ ..MIN_SECRET_BYTES => Err(SecretError::TooShort(length)),
-            _ => Ok(text.to_owned()),
+        let text = text.trim_start_matches('\u{feff}');
+        let literal_texts = split_texts(text);
+        let Ok(mut texts) = split_texts(&remove_comments(text)) else {
+            return literal_texts.map(|texts| Self::from_texts(texts.into()));
         };
-        texts.map(check_length).collect::<Result<_, _>>().map(Self::from_texts)
+        // Release 0.4.0 read a comment as a part of the secret. Its tokens and its peers stay valid.
+        for text in literal_texts.unwrap_or_default() {
+            if !texts.contains(&text) {
+                texts.push(text);
+            }
+        }
+        Ok(Self::from_texts(texts.into()))
+    }
+
+    /// Returns whether this secret's primary text is no secret of `other`, but a part of one. That is the result of a
+    /// forgotten `accept`, or of other text beside the secret.
+    pub fn is_extended_by(&self, other: &Self) -> bool {
+        let (primary, other_texts) = (&self.get_texts()[0], other.get_texts());
+        !other_texts.contains(primary) && other_texts.iter().any(|text| text.contains(primary))
     }
 
     /// Returns the text to store in a secret file.
@@ -116,6 +128,23 @@ impl ClusterSecret {
     pub fn derive_accepted_keys(&self, purpose: &str) -> Vec<[u8; 32]> {
         self.get_texts().iter().map(|text| derive_key(text, purpose)).collect()
     }
+}
+
+/// Removes the comment lines of a secret file, and the indentation of its `accept` lines.
+fn remove_comments(text: &str) -> String {
+    let lines = text.split_inclusive('\n').filter(|line| !line.trim_start().starts_with('#'));
+    lines
+        .map(|line| if line.trim_start().starts_with(ACCEPT_PREFIX) { line.trim_start() } else { line })
+        .collect()
+}
+
+/// Splits a secret file at its `accept` lines. A secret may have several lines.
+fn split_texts(text: &str) -> Result<Vec<String>, SecretError> {
+    let check_length = |text: &str| match text.len() {
+        length @ ..MIN_SECRET_BYTES => Err(SecretError::TooShort(length)),
+        _ => Ok(text.to_owned()),
+    };
+    text.split(&format!("\n{ACCEPT_PREFIX}")).map(str::trim).map(check_length).collect()
 }
 
 fn derive_key(text: &str, purpose: &str) -> [u8; 32] {

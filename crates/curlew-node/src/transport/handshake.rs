@@ -92,14 +92,29 @@ pub(super) struct Session {
     pub decoder: Decoder,
 }
 
+/// Opens a connection with the primary key, or else with another accepted one. A peer of release 0.4.0 has only the latter
+/// if the secret file has a comment.
 pub(super) fn dial(
     config: &TransportConfig,
     address: &str,
     purpose: Purpose,
     expected_name: Option<NodeName>,
 ) -> Result<Session, TransportError> {
+    let keys = purpose.derive_keys(&config.secret);
+    let mut results =
+        keys.into_iter().map(|key| dial_with_key(config, address, purpose, expected_name.clone(), key));
+    let result = results.find(|result| !matches!(result, Err(TransportError::AuthenticationFailed)));
+    result.unwrap_or(Err(TransportError::AuthenticationFailed))
+}
+
+fn dial_with_key(
+    config: &TransportConfig,
+    address: &str,
+    purpose: Purpose,
+    expected_name: Option<NodeName>,
+    key: [u8; 32],
+) -> Result<Session, TransportError> {
     let mut handshake = Handshake::new(config, Arc::new(connect_socket(config, address)?))?;
-    let key = purpose.derive_keys(&config.secret)[0];
     let mut noise = build_noise(purpose, &key, true)?;
     handshake.write_hello(&mut noise, purpose.get_code(), expected_name.clone())?;
     if read_preamble(&mut handshake)? != STATUS_ACCEPTED {

@@ -46,7 +46,7 @@ impl Purpose {
         }
     }
 
-    /// Returns the keys that `secret` accepts for this purpose. A dialer uses the first.
+    /// Returns the keys that `secret` accepts for this purpose. A dialer tries them in order.
     pub(super) fn derive_keys(self, secret: &ClusterSecret) -> Vec<[u8; 32]> {
         match self {
             Self::Peer(_) | Self::RelayedLink | Self::ExitWatch => {

@@ -21,3 +21,32 @@ fn a_short_secret_is_refused_and_none_is_printed() {
     );
     assert_eq!(format!("{:?}", ClusterSecret::generate([1; 32])), "ClusterSecret(<redacted>)");
 }
+
+#[test]
+fn comments_and_an_indented_accept_change_no_key() {
+    let [current, next] = [1, 2].map(|byte| ClusterSecret::generate([byte; 32]));
+    let (current_text, next_text) = (current.expose_text(), next.expose_text());
+    for text in [
+        format!("{current_text}\n# the next secret\naccept {next_text}\n"),
+        format!("\u{feff}# production\r\n{current_text}\r\naccept {next_text}\r\n  # until May\r\n"),
+        format!("{current_text}\n\taccept {next_text}"),
+    ] {
+        let secret = ClusterSecret::parse(&text).unwrap();
+        let keys = secret.derive_accepted_keys("test");
+        assert_eq!(keys[..2], [current.derive_key("test"), next.derive_key("test")], "{text:?}");
+        assert_eq!(
+            ClusterSecret::parse(&secret.expose_text()).unwrap().derive_accepted_keys("test")[..2],
+            keys[..2]
+        );
+    }
+}
+
+#[test]
+fn a_secret_of_several_lines_or_with_a_comment_sign_stays_accepted() {
+    let line = "a".repeat(32);
+    for text in [format!("{line}\r\n{line}"), format!("#{line}")] {
+        assert_eq!(ClusterSecret::parse(&text).unwrap().expose_text(), text);
+    }
+    let text = format!("# production\n{line}");
+    assert_eq!(ClusterSecret::parse(&text).unwrap().expose_text(), format!("{line}\naccept {text}"));
+}

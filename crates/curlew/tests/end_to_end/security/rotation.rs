@@ -74,14 +74,22 @@ fn the_secret_rotates_under_load_and_the_old_one_then_opens_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a comment line changes the secret")]
 fn a_secret_file_with_a_comment_line_keeps_its_secret_or_is_refused() {
-    let [current, next] = [1, 2].map(|byte| ClusterSecret::generate([byte; 32]));
-    let text = format!("{}\n# the next secret\naccept {}\n", current.expose_text(), next.expose_text());
-    assert!(
-        ClusterSecret::parse(&text)
-            .ok()
-            .is_none_or(|secret| secret.derive_key("test") == current.derive_key("test")),
-        "known issue: a comment line changes the secret"
-    );
+    let cluster = start_cluster_with_flags(1, &[]);
+    let (current, next) = (read_secret(&cluster), ClusterSecret::generate([2; 32]));
+    let (current_text, next_text) = (current.expose_text(), next.expose_text());
+    let get_status = |secret| {
+        let token = mint_token(secret, "ann", "admin");
+        Caller::new(&cluster.urls()[0]).with_token(Some(&token)).send("getCount", "{}").status
+    };
+    std::fs::write(cluster.secret_file(), format!("{current_text}\n{next_text}\n")).unwrap();
+    wait_until("the file without `accept` is refused", || {
+        std::fs::read_to_string(cluster.nodes()[0].log_file()).unwrap().contains("other text beside it")
+    });
+    assert_eq!([&current, &next].map(get_status), [200, 401]);
+
+    std::fs::write(cluster.secret_file(), format!("{current_text}\n# the next secret\naccept {next_text}\n"))
+        .unwrap();
+    wait_until("the next secret is accepted", || get_status(&next) == 200);
+    assert_eq!(get_status(&current), 200);
 }
