@@ -60,16 +60,29 @@ pub fn write_task(
     Ok(())
 }
 
+/// A time that may be in the first or last day of the years -9999 to 9999, which [`Timestamp`] lacks.
+#[derive(Clone, Copy)]
+pub struct ExtendedTimestamp {
+    timestamp: Timestamp,
+    /// The years from `timestamp` to the time. Dates, weekdays and the zones' final rules repeat every 400 years.
+    shift_years: i16,
+}
+
 /// Returns `None` unless `time_ms` is whole Unix milliseconds in the years -9999 to 9999.
-pub fn convert_to_timestamp(time_ms: f64) -> Option<Timestamp> {
-    Timestamp::from_millisecond(time_ms as i64).ok().filter(|_| time_ms.fract() == 0.0)
+pub fn convert_to_timestamp(time_ms: f64) -> Option<ExtendedTimestamp> {
+    const RANGE_MS: std::ops::Range<f64> = -377_705_116_800_000.0..253_402_300_800_000.0;
+    const CYCLE_MS: i64 = 146_097 * 86_400_000;
+    let time_ms = (RANGE_MS.contains(&time_ms) && time_ms.fract() == 0.0).then_some(time_ms as i64)?;
+    let cycle_count = Timestamp::from_millisecond(time_ms).map_or(time_ms.signum(), |_| 0);
+    let timestamp = Timestamp::from_millisecond(time_ms - cycle_count * CYCLE_MS).ok()?;
+    Some(ExtendedTimestamp { timestamp, shift_years: cycle_count as i16 * 400 })
 }
 
 /// Appends the result of `ctx.toLocalTime`.
-pub fn write_local_time(timestamp: Timestamp, time_zone: TimeZone, output: &mut Vec<u8>) {
-    let time = timestamp.to_zoned_datetime(time_zone);
+pub fn write_local_time(timestamp: ExtendedTimestamp, time_zone: TimeZone, output: &mut Vec<u8>) {
+    let time = timestamp.timestamp.to_zoned_datetime(time_zone);
     let fields: [(_, f64); _] = [
-        ("year", time.year().into()),
+        ("year", (time.year() + timestamp.shift_years).into()),
         ("month", time.month().into()),
         ("day", time.day().into()),
         ("hour", time.hour().into()),

@@ -48,6 +48,12 @@ fn converts_to_local_time() {
                 "[1,3]",
             ),
             ("ctx.toLocalTime(0, 'Mars/Olympus')", "!invalid_value: Mars/Olympus is not an IANA time zone"),
+            (
+                "ctx.toLocalTime(Date.UTC(10000, 0) - 1, 'Australia/Sydney')",
+                r#"{"year":10000,"month":1,"day":1,"hour":10,"minute":59,"second":59,"millisecond":999,"weekday":6,"offsetMinutes":660}"#,
+            ),
+            ("ctx.toLocalTime(Date.UTC(-9999, 0), 'UTC').year", "-9999"),
+            ("ctx.toLocalTime(Date.UTC(10000, 0), 'UTC')", "!invalid_value: timeMs"),
             ("ctx.toLocalTime(1e300, 'UTC')", "!invalid_value: timeMs"),
             ("ctx.toLocalTime(new Date(), 'UTC')", "!invalid_value: timeMs"),
         ],

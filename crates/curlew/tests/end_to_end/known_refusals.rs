@@ -10,7 +10,6 @@ use crate::stored_formats::prepare_node;
 use crate::support::*;
 
 #[test]
-#[should_panic(expected = "known issue: toLocalTime")]
 fn the_last_day_of_year_9999_has_a_local_time() {
     const DAY_MS: i64 = 86_400_000;
     const LAST_DAY_MS: i64 = 253_402_214_400_000;
@@ -21,7 +20,7 @@ fn the_last_day_of_year_9999_has_a_local_time() {
     let admin = create_caller(&cluster, "admin", "admin");
     assert_eq!(admin.call("getDay", json!({ "timeMs": LAST_DAY_MS - DAY_MS })), 30);
     let body = admin.send("getDay", json!({ "timeMs": LAST_DAY_MS })).body;
-    assert_eq!(body["result"], 31, "known issue: toLocalTime refuses 9999-12-31: {body}");
+    assert_eq!(body["result"], 31, "{body}");
 }
 
 /// The fixture is a backup that release 0.3.0 took of `own_env_app/app.ts`.
