@@ -6,7 +6,7 @@ in the weekday too: `0 0 1-7 * */7` is the first Sunday of each month.
 
 **Fix.** `find_next_ms` sets `croner`'s `dom_and_dow` by the first characters. A test compares a year of occurrences with a direct evaluation, for 72 pairs of fields.
 
-**Stored schedules.** An upgrade must not silently drop six of a task's seven weekly runs.
+**Stored schedules** have [since](bugs/stored-cron-keeps-old-day-rule.md) taken the new rule too. The first decision was this. An upgrade must not silently drop six of a task's seven weekly runs.
 
 | Option | Why not |
 |---|---|

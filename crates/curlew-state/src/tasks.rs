@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::{MAX_IDENTIFIER_BYTES, MAX_TASK_RETRY_DELAY_MS};
-use curlew_types::{CallError, Catalog, CronSchedule, Payload, RetryPolicy, Seq, TaskId};
-use serde::{Deserialize, Serialize};
+use curlew_types::{CallError, Catalog, ClusterVersion, CronSchedule, Payload, RetryPolicy, Seq, TaskId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::TaskOccurrence;
 use crate::actions::{ClaimedAction, ScheduledAction};
@@ -101,7 +101,8 @@ pub enum Recurrence {
         /// The interval, which is not 0.
         every_ms: u64,
     },
-    /// At the times of [`CronSchedule::find_next_legacy_ms`]. A stored task keeps it until it is replaced.
+    /// Like `Cron`, but stored by release 0.3.0 or earlier, so its due time may be one of
+    /// [`CronSchedule::find_next_legacy_ms`].
     LegacyCron(Box<CronSchedule>),
     /// At the wall-clock times of the schedule.
     Cron(Box<CronSchedule>),
@@ -132,7 +133,7 @@ impl Recurrence {
 }
 
 /// A scheduled task.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TaskOf<A> {
     /// When the next attempt runs, or `None` if the task has failed for good. It is the first field
     /// so that the time index can be maintained without decoding the others.
@@ -149,6 +150,65 @@ pub struct TaskOf<A> {
     pub recurrence: Recurrence,
     /// The error of the latest attempt, if that failed and the size limit had capacity for the error.
     pub last_error: Option<Box<CallError>>,
+    /// [`CronSchedule::find_revisable_offset_s`] of `due_ms`, by the zone data that gave that time. It needs
+    /// [`ClusterVersion::SECOND`].
+    pub due_offset_s: Option<i32>,
+}
+
+/// The encoding of a task's last two fields. Without an offset it equals that of `last_error` alone.
+#[derive(Serialize, Deserialize)]
+enum TaskTail<E> {
+    Empty,
+    Error(E),
+    /// The offset has a fixed size, so that a task does not grow at a clock change.
+    Offset([u8; 4], Option<E>),
+}
+
+impl<A: Serialize> Serialize for TaskOf<A> {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { run_at_ms, handler, arguments, due_ms, attempt, recurrence, last_error, due_offset_s } =
+            self;
+        let tail = match due_offset_s {
+            Some(offset_s) => TaskTail::Offset(offset_s.to_le_bytes(), last_error.as_ref()),
+            None => last_error.as_ref().map_or(TaskTail::Empty, TaskTail::Error),
+        };
+        (run_at_ms, handler, arguments, due_ms, attempt, recurrence, tail).serialize(serializer)
+    }
+}
+
+impl<'de, A: Deserialize<'de>> Deserialize<'de> for TaskOf<A> {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (run_at_ms, handler, arguments, due_ms, attempt, recurrence, tail) =
+            Deserialize::deserialize(deserializer)?;
+        let (last_error, due_offset_s) = match tail {
+            TaskTail::Empty => (None, None),
+            TaskTail::Error(error) => (Some(error), None),
+            TaskTail::Offset(bytes, error) => (error, Some(i32::from_le_bytes(bytes))),
+        };
+        Ok(Self { run_at_ms, handler, arguments, due_ms, attempt, recurrence, last_error, due_offset_s })
+    }
+}
+
+impl<A> TaskOf<A> {
+    /// Returns a task before the first attempt at its occurrence of `due_ms`.
+    pub(crate) fn new(handler: TaskId, arguments: A, due_ms: u64, recurrence: Recurrence) -> Self {
+        let (run_at_ms, last_error, due_offset_s) = (Some(due_ms), None, None);
+        Self { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error, due_offset_s }
+    }
+
+    /// Returns the task with its `due_offset_s`, if it needs one and `version` can store that.
+    #[inline]
+    pub(crate) fn add_due_offset(mut self, version: ClusterVersion) -> Self {
+        if let Some(cron) = self.recurrence.get_cron()
+            && self.due_offset_s.is_none()
+            && version >= ClusterVersion::SECOND
+        {
+            self.due_offset_s = cron.find_revisable_offset_s(self.due_ms);
+        }
+        self
+    }
 }
 
 /// An attempt that is ready to run.
@@ -204,14 +264,24 @@ impl Task {
             }
             (recurrence, _) => {
                 let cron = recurrence.get_cron()?;
-                let find_next_ms = |after_ms| match recurrence {
-                    Recurrence::LegacyCron(_) => cron.find_next_legacy_ms(after_ms).ok(),
-                    _ => cron.find_next_ms(after_ms).ok(),
+                // A legacy schedule that today's rule never matches would otherwise end.
+                let is_legacy = matches!(recurrence, Recurrence::LegacyCron(_));
+                let find_next_ms = |after_ms| match cron.find_next_ms(after_ms) {
+                    Err(_) if is_legacy => cron.find_next_legacy_ms(after_ms).ok(),
+                    result => result.ok(),
                 };
-                find_next_ms(time_ms.max(CronSchedule::find_revised_due_ms(self.due_ms, find_next_ms)))?
+                // New zone data may show the local time that has just run at a later time.
+                let shift_s = self
+                    .due_offset_s
+                    .and_then(|offset_s| offset_s.checked_sub(cron.find_revisable_offset_s(self.due_ms)?));
+                let revised_due_ms = match shift_s {
+                    Some(shift_s @ 1..) => self.due_ms.saturating_add(shift_s as u64 * 1000),
+                    _ => CronSchedule::find_revised_due_ms(self.due_ms, find_next_ms),
+                };
+                find_next_ms(time_ms.max(revised_due_ms))?
             }
         };
-        Some(Self { run_at_ms: Some(due_ms), due_ms, attempt: 1, last_error: None, ..self })
+        Some(Self::new(self.handler, self.arguments, due_ms, self.recurrence))
     }
 
     /// Like [`Self::advance_occurrence`], but it skips none while fewer than [`MAX_CATCH_UP_COUNT`] are due by `time_ms`.
@@ -332,15 +402,8 @@ mod tests {
             let create_cron =
                 |zone: &str| CronSchedule { expression: "0 9 * * *".into(), time_zone: zone.into() };
             let due_ms = create_cron(stored_zone).find_next_ms(MIDNIGHT_MS).unwrap();
-            let task = Task {
-                run_at_ms: Some(due_ms),
-                handler: TaskId(1),
-                arguments: Payload::NULL,
-                due_ms,
-                attempt: 1,
-                recurrence: Recurrence::Cron(Box::new(create_cron("UTC"))),
-                last_error: None,
-            };
+            let task =
+                Task::new(TaskId(1), Payload::NULL, due_ms, Recurrence::Cron(Box::new(create_cron("UTC"))));
             let next = task.advance_occurrence(due_ms + 5).unwrap();
             assert_eq!(next.due_ms, MIDNIGHT_MS + 33 * HOUR_MS, "{stored_zone}");
         }

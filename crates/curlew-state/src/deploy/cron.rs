@@ -20,6 +20,15 @@ fn is_due(task: &Task, time_ms: u64) -> bool {
     task.run_at_ms.is_some() && task.due_ms <= time_ms
 }
 
+/// Returns whether `task` waits for a date that only the day rule of release 0.3.0 matches.
+fn has_legacy_due_time(task: &Task) -> bool {
+    let Recurrence::LegacyCron(cron) = &task.recurrence else { return false };
+    let find_first_ms =
+        |rule: fn(&CronSchedule, u64) -> _| Result::ok(rule(cron, task.due_ms.saturating_sub(1)));
+    task.run_at_ms.is_some()
+        && find_first_ms(CronSchedule::find_next_ms) != find_first_ms(CronSchedule::find_next_legacy_ms)
+}
+
 /// Returns the arguments of the declared task of `schema`, unless one is required.
 fn create_arguments(schema: &TaskSchema) -> Option<Payload> {
     check_payload(&schema.args, &Payload::EMPTY_OBJECT.0, Dialect::Native).ok()
@@ -107,10 +116,13 @@ impl Overlay {
         let create_effect = |schema: &TaskSchema| {
             let (key, cron, handler) = (TaskKey::Declared(schema.id), schema.cron.as_ref(), schema.id);
             let stored = read_task(&self.store, &key);
-            let is_kept =
-                |task: &Task| is_due(task, time_ms) || cron.is_some() && task.recurrence.get_cron() == cron;
+            let is_kept = |task: &Task| {
+                is_due(task, time_ms)
+                    || cron.is_some() && task.recurrence.get_cron() == cron && !has_legacy_due_time(task)
+            };
             let task = create_arguments(schema).and_then(|arguments| {
                 if let Some(mut task) = stored.clone().filter(is_kept) {
+                    task.due_offset_s.take_if(|_| task.recurrence.get_cron() != cron);
                     task.recurrence = replace_schedule(task.recurrence, cron);
                     if Some(&task) != stored.as_ref() || task.arguments != arguments {
                         // Nothing reads a stored error's data, which may have megabytes.
@@ -125,8 +137,8 @@ impl Overlay {
                     Some((task, _)) => task.due_ms,
                     None => cron?.find_next_ms(time_ms).ok()?,
                 };
-                let (run_at_ms, recurrence) = (Some(due_ms), replace_schedule(Recurrence::Once, cron));
-                Some(Task { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error: None })
+                let task = Task::new(handler, arguments, due_ms, replace_schedule(Recurrence::Once, cron));
+                Some(task.add_due_offset(self.get_cluster_version()))
             });
             (task != stored).then_some(Effect::WriteTask { key, task })
         };

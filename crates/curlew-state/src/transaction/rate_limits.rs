@@ -22,6 +22,13 @@ struct Window {
     call_count: u64,
 }
 
+impl Window {
+    /// Returns whether it counts calls at `time_ms`. One that would outlast a new window is of an earlier, longer `limit`.
+    fn is_open(self, time_ms: u64, limit: RateLimit) -> bool {
+        (1..=limit.window_ms).contains(&self.end_ms.saturating_sub(time_ms))
+    }
+}
+
 /// The `data` of `rate_limited`.
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -58,7 +65,9 @@ pub(super) fn count_call(
 fn increment_count(overlay: &mut Overlay, key: &[u8], limit: RateLimit, time_ms: u64) {
     overlay.store.track_time_read();
     let window = match read_window(&overlay.store, key) {
-        Some(window) if time_ms < window.end_ms => Window { call_count: window.call_count + 1, ..window },
+        Some(window) if window.is_open(time_ms, limit) => {
+            Window { call_count: window.call_count + 1, ..window }
+        }
         // `check_rate_limit` has kept the call from running.
         None if !overlay.base().has_capacity_for_rate_window() => return,
         ended => {
@@ -79,7 +88,9 @@ impl Transaction<'_> {
     pub fn check_rate_limit(&mut self, name: &str, subject: &str, limit: RateLimit) -> Result<(), CallError> {
         let (time_ms, RateLimit { count, window_ms }) = (self.time_ms(), limit);
         match read_window(&self.source, &build_subject_key(name, subject)) {
-            Some(Window { end_ms, call_count }) if time_ms < end_ms && call_count >= count => {
+            Some(window @ Window { end_ms, call_count })
+                if window.is_open(time_ms, limit) && call_count >= count =>
+            {
                 let message = format!("{name:?} allows each caller {count} calls in {window_ms} ms");
                 let data = Payload::from_value(&RetryHint { retry_after_ms: end_ms - time_ms }).ok();
                 Err(CallError { data, ..CallError::system(SystemCode::RateLimited, message) })

@@ -71,6 +71,7 @@ fn encode_key(key: &str) -> Result<Value, CallError> {
 }
 
 pub(super) fn record_task_write(overlay: &mut Overlay, key: TaskKey, task: Option<Task>) {
+    let task = task.map(|task| task.add_due_offset(overlay.get_cluster_version()));
     record_encoded_task_write(overlay, &encode_value(&key), task.as_ref().map(encode_value).as_deref());
 }
 
@@ -160,7 +161,8 @@ impl Transaction<'_> {
         // itself in the past would starve them. It also waits for the next millisecond, or a chain of them
         // would fill the log as fast as the executor runs.
         let run_at_ms = Some(if self.occurrence.is_some() { due_ms.max(self.time_ms + 1) } else { due_ms });
-        let task = TaskOf { run_at_ms, handler, arguments, due_ms, attempt: 1, recurrence, last_error: None };
+        let task = TaskOf { run_at_ms, ..TaskOf::new(handler, arguments, due_ms, recurrence) }
+            .add_due_offset(overlay.get_cluster_version());
         record_encoded_task_write(overlay, &key, Some(&encode_value(&task)));
         Ok(())
     }

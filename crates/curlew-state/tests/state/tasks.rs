@@ -212,7 +212,7 @@ fn invalid_schedules_are_refused() {
 }
 
 #[test]
-fn a_stored_cron_schedule_keeps_its_day_rule_until_it_is_replaced() {
+fn a_cron_schedule_of_batch_format_5_follows_the_current_day_rule() {
     const EXPRESSION: &str = "0 0 */1 * FRI";
     const DAY_MS: u64 = 86_400_000;
     let schedule_keyed_task = |fixture: &mut Fixture, expression| {
@@ -250,12 +250,8 @@ fn a_stored_cron_schedule_keeps_its_day_rule_until_it_is_replaced() {
         }
         fixture.state = load_copy(&fixture.state.publish());
         fixture.overlay = Overlay::new(fixture.state.publish());
-        assert_eq!(measure_interval_ms(&mut fixture), DAY_MS);
-        if is_declared {
-            declare_task(&mut fixture, EXPRESSION);
-            assert_eq!(measure_interval_ms(&mut fixture), DAY_MS);
-        }
-        set_schedule(&mut fixture, if is_declared { "0 0 */1 * 5" } else { EXPRESSION });
+        assert_eq!(measure_interval_ms(&mut fixture), 7 * DAY_MS);
+        set_schedule(&mut fixture, EXPRESSION);
         assert_eq!(measure_interval_ms(&mut fixture), 7 * DAY_MS);
     }
 }

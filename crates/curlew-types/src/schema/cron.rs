@@ -84,7 +84,15 @@ impl CronSchedule {
         self.find_match_ms(time_ms, false)
     }
 
-    fn find_match_ms(&self, time_ms: u64, requires_both_day_fields: bool) -> Result<u64, ScheduleError> {
+    /// Returns the zone's offset from UTC at `time_ms`, if new zone data could move the schedule's listed times of day.
+    pub fn find_revisable_offset_s(&self, time_ms: u64) -> Option<i32> {
+        let is_revisable = &*self.time_zone != DEFAULT_TIME_ZONE
+            && self.parse_expression(false).ok()?.determine_job_type() == JobType::FixedTime;
+        let time = Timestamp::from_millisecond(time_ms.try_into().ok()?).ok().filter(|_| is_revisable)?;
+        Some(find_time_zone(&self.time_zone).ok()?.to_offset(time).seconds())
+    }
+
+    fn parse_expression(&self, requires_both_day_fields: bool) -> Result<Cron, ScheduleError> {
         let refuse_expression =
             |reason: String| ScheduleError::InvalidExpression { expression: self.expression.clone(), reason };
         if self.expression.len() > MAX_IDENTIFIER_BYTES {
@@ -95,13 +103,17 @@ impl CronSchedule {
             .fixed_time_rule(FixedTimeRule::NoWildcard)
             .dom_and_dow(requires_both_day_fields)
             .build();
-        let cron = parser.parse(&normalize_sunday_ranges(&self.expression)).map_err(|error| {
+        parser.parse(&normalize_sunday_ranges(&self.expression)).map_err(|error| {
             let reason = error.to_string();
             refuse_expression(format!(
                 "{}; expected MINUTE HOUR DAY MONTH WEEKDAY, as in \"30 9 * * MON-FRI\"",
                 reason.trim_end_matches('.')
             ))
-        })?;
+        })
+    }
+
+    fn find_match_ms(&self, time_ms: u64, requires_both_day_fields: bool) -> Result<u64, ScheduleError> {
+        let cron = self.parse_expression(requires_both_day_fields)?;
         let time_zone = find_time_zone(&self.time_zone)?;
         Timestamp::from_second((time_ms / 1000) as i64)
             .ok()
