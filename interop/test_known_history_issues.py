@@ -97,7 +97,6 @@ def test_a_cluster_that_0_3_0_restored_does_not_assign_a_lost_serial_key(upgrade
     check_known_issue(add_note(upgraded_cluster) != "2", "a new row gets the key of the lost note 2")
 
 
-@mark_known_issue
 def test_a_schedule_that_0_3_0_stored_runs_only_on_its_weekday_after_a_deploy(
     upgraded_cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -112,4 +111,4 @@ def test_a_schedule_that_0_3_0_stored_runs_only_on_its_weekday_after_a_deploy(
 
     wait_until(lambda: min(list_due_times()) > datetime.now(UTC), "the overdue occurrences have run")
     weekdays = sorted(due_time.isoweekday() for due_time in list_due_times())
-    check_known_issue(weekdays == [1, 4], f"the tasks for Monday and Thursday are due on the weekdays {weekdays}")
+    assert weekdays == [1, 4]

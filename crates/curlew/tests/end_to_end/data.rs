@@ -151,3 +151,17 @@ fn an_admin_pages_through_a_table_by_any_key() {
         admin.with_token(None).send(name, &arguments).expect_error(401, "unauthenticated", "not_executed");
     }
 }
+
+#[test]
+fn the_last_day_of_year_9999_has_a_local_time() {
+    const DAY_MS: i64 = 86_400_000;
+    const LAST_DAY_MS: i64 = 253_402_214_400_000;
+    let cluster = start_empty_cluster(1);
+    let source = "export const getDay = query({
+        args: { timeMs: t.int() }, handler: (ctx, { timeMs }) => ctx.toLocalTime(timeMs, 'UTC').day });";
+    cluster.deploy(create_application(source).path()).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    assert_eq!(admin.call("getDay", json!({ "timeMs": LAST_DAY_MS - DAY_MS })), 30);
+    let body = admin.send("getDay", json!({ "timeMs": LAST_DAY_MS })).body;
+    assert_eq!(body["result"], 31, "{body}");
+}

@@ -1,4 +1,4 @@
-//! Open bugs that refuse a valid time, a stored application, a cursor or a command. Each test asserts the right behaviour.
+//! Open bugs that refuse a stored application, a cursor or a command. Each test asserts the right behaviour.
 
 use std::io::{BufRead, BufReader};
 use std::process::Command;
@@ -8,20 +8,6 @@ use serde_json::json;
 
 use crate::stored_formats::prepare_node;
 use crate::support::*;
-
-#[test]
-fn the_last_day_of_year_9999_has_a_local_time() {
-    const DAY_MS: i64 = 86_400_000;
-    const LAST_DAY_MS: i64 = 253_402_214_400_000;
-    let cluster = start_empty_cluster(1);
-    let source = "export const getDay = query({
-        args: { timeMs: t.int() }, handler: (ctx, { timeMs }) => ctx.toLocalTime(timeMs, 'UTC').day });";
-    cluster.deploy(create_application(source).path()).unwrap();
-    let admin = create_caller(&cluster, "admin", "admin");
-    assert_eq!(admin.call("getDay", json!({ "timeMs": LAST_DAY_MS - DAY_MS })), 30);
-    let body = admin.send("getDay", json!({ "timeMs": LAST_DAY_MS })).body;
-    assert_eq!(body["result"], 31, "{body}");
-}
 
 /// The fixture is a backup that release 0.3.0 took of `own_env_app/app.ts`.
 #[test]
