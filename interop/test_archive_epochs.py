@@ -143,8 +143,8 @@ def test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replac
         result = copy.try_command("backup", target, "--retain=0s")
         assert result.returncode == 1
         assert export_items(target) == export_live_items(ledger.cluster)
-        Path(result.stderr.split("delete ")[-1].strip()).unlink()
-        copy.run_command("backup", target)
+        assert "--after-timeline 1" in result.stderr
+        copy.run_command("backup", target, "--after-timeline=1")
     assert export_items(target) == {}
 
 
@@ -159,8 +159,8 @@ def test_a_copy_from_a_single_backup_does_not_take_over_the_archive(tmp_path: Pa
             result = copy.try_command("backup", target, "--retain=0s")
             assert result.returncode == 1
         assert export_items(target) == export_live_items(ledger.cluster)
-        Path(result.stderr.split("delete ")[-1].strip()).unlink()
-        copy.run_command("backup", target)
+        assert "--after-timeline 1" in result.stderr
+        copy.run_command("backup", target, "--after-timeline=1")
     assert export_items(target) == {}
 
 
@@ -174,6 +174,25 @@ def test_a_cluster_from_a_single_backup_continues_the_archive_of_the_one_that_it
         cluster.run_command("restore", tmp_path / "backup")
         cluster.run_command("backup", target)
     assert len(list_timelines(target)) == 2
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_a_replaced_cluster_that_returns_does_not_take_the_archive_back(tmp_path: Path, is_pruned: bool) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 1) as ledger, run_nodes(create_cluster(tmp_path / "successor", 1)) as successor:
+        ledger.cluster.run_command("backup", target, "--retain=1d")
+        successor.run_command("restore", target)
+        successor.run_command("backup", target)
+        Ledger(successor).put_item()
+        if is_pruned:
+            shutil.rmtree(min(tmp_path.glob("archive/timelines/*")))
+        successor.run_command("backup", target)
+        for flags in ([], ["--after-timeline=1"]):
+            assert "--after-timeline 2" in ledger.cluster.try_command("backup", target, "--retain=0s", *flags).stderr
+        assert export_items(target) == export_live_items(successor) != {}
+        ledger.cluster.run_command("backup", target, "--after-timeline=2")
+        ledger.cluster.run_command("backup", target)
+    assert export_items(target) == {}
 
 
 @mark_known_issue

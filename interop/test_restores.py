@@ -1,16 +1,24 @@
 """What a restored cluster knows of the time after its backup."""
 
+import json
 import shutil
 import signal
+import subprocess
 from pathlib import Path
 
-from cluster import Cluster, run_nodes, wait_until
+import pytest
+
+from cluster import BINARY, Cluster, create_session, run_nodes, wait_until
 from known_issues import run_plain_ledger
-from test_archive import create_cluster
+from test_archive import create_cluster, follow_cluster, parse_items, wait_for_archive
 
 
 def add_note(cluster: Cluster) -> str:
     return cluster.run_command("call", "addNote", '{"text": ""}').strip()
+
+
+def get_call_status(cluster: Cluster, headers: dict[str, str]) -> int:
+    return create_session().post(f"{cluster.urls[-1]}/v1/call/deleteNote", json={"id": 1}, headers=headers).status_code
 
 
 def create_backup_copies(directory: Path) -> tuple[Path, Path]:
@@ -59,3 +67,41 @@ def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path:
             add_note(ledger.cluster)
     keys = [restore_and_add_note(tmp_path / f"from-{name}", tmp_path / name) for name in ("tuesday", "monday")]
     assert 2 < int(keys[0]) < int(keys[1])
+
+
+@pytest.mark.parametrize("has_log", [True, False])
+def test_a_restore_keeps_every_later_revocation_of_the_archive(tmp_path: Path, has_log: bool) -> None:
+    target = str(tmp_path / "archive")
+    with run_plain_ledger(tmp_path) as ledger:
+        source = ledger.cluster
+
+        def revoke_new_token(subject: str) -> dict[str, str]:
+            flags = [f"--secret-file={source.secret_file}", f"--subject={subject}", "--role=admin"]
+            token = subprocess.check_output([BINARY, "token", *flags])
+            headers = {"Authorization": f"Bearer {token.decode().strip()}"}
+            status = get_call_status(source, headers)
+            # A token's issue time may lie in the second of the subject's last revocation.
+            if status == 401:
+                return revoke_new_token(subject)
+            assert status == 200
+            ledger.call_mutation("revokeSubject", subject=subject)
+            return headers
+
+        revoked_headers = [revoke_new_token("amy")]
+        seq = json.loads(source.run_command("backup", target, "--retain=1d"))["seq"]
+        seq = ledger.put_item() if has_log else seq
+        # These are in a later base, and the last is only in the log after it.
+        revoked_headers += [revoke_new_token("amy"), revoke_new_token("bob")]
+        source.run_command("backup", target)
+        with follow_cluster(source, target):
+            revoked_headers.append(revoke_new_token("cid"))
+            wait_for_archive(target, max(ledger.calls))
+    restored = create_cluster(tmp_path / "restored", 2)
+    shutil.copy(source.secret_file, restored.secret_file)
+    with run_nodes(restored):
+        restored.run_command("restore", target, f"--until={seq}")
+        assert parse_items(restored.run_command("export", "items")) == ledger.compute_items(seq)
+        assert [get_call_status(restored, headers) for headers in revoked_headers] == [401] * 4
+        assert get_call_status(restored, ledger.headers) == 200
+        restored.run_command("call", "revokeSubject", '{"subject": "bob"}')
+        restored.run_command("verify")

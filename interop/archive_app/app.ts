@@ -35,3 +35,10 @@ export const deleteNote = mutation({
     ctx.db.delete(notes, id);
   },
 });
+
+export const revokeSubject = mutation({
+  args: { subject: t.string() },
+  handler(ctx, { subject }) {
+    ctx.revoke(subject);
+  },
+});

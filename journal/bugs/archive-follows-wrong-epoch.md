@@ -26,6 +26,9 @@ The first version of the fix asked only that no answering URL be in the timeline
 model tester had the lost members remove the recovered node, or recover without it, and then stopped that node for 15 s. The archive moved to the
 lost side, and `--retain` deleted the real timeline. A silent URL now prevents the move.
 
+A third tester reset one connection, so that a lost member wrote a base while the recovered node answered the check of its history. That base went
+into the recovered timeline. The check now asks the node that wrote the base, and a first base is refused if its epoch is retired.
+
 ## Cost
 
 One status request a second for each URL. After an abandoned recovery, the archive waits for a member that is down, until it is started or removed.

@@ -18,22 +18,30 @@ that time, because the two clusters then ran side by side. The stored time is at
 does not cause a refusal.
 
 A restore from a single backup, or from a read-only archive, could leave no such file. So the cluster now stores the time of its restore in its first
-state, and its first backup writes the file from that.
+state, and its first backup writes the file from that. That also covers a restore that was interrupted after the cluster was founded, which a second
+independent model tester found.
+
+That tester also had the replaced cluster return. It started the next timeline from its old state, and `--retain` deleted its successor's. A cluster is
+now refused once another has followed it, also after a prune has removed its own timelines. The archive cannot tell that from production after a
+staging copy's backup, so both get the refusal, which deletes nothing.
 
 ## Cost
 
-An operator who restores while the old cluster is still archived, and then moves over, must delete the file that the error names.
+An operator who restores while the old cluster is still archived, and then moves over, must pass `--after-timeline` once. So must one
+whose archive a copy has continued. The flag replaced the deletion of `cluster-ID.time`, because a cluster from `init` has no such file. It names a
+timeline, so it permits nothing later if it stays in a service.
 
 ## Still open
 
 A copy whose backup comes before the source's next one is accepted. Take two runs: in both, a cluster is archived, a second one is restored from the
 archive, and the second runs `curlew backup`. In one run the first cluster has been destroyed, and in the other it runs at addresses that the command
 does not have. The command reads the same files and gets the same answers in both, and the first run is the documented restore. Only a flag in that
-procedure could separate them, and it would stop every existing service that continues its archive after a restore. The source's next backup starts
-another timeline, so nothing is deleted while that comes within `--retain`.
+procedure could separate them, and it would stop every existing service that continues its archive after a restore. The source's next backup is refused
+with an error that names the other cluster's timeline.
 
 ## Tests
 
 In `interop/test_archive_epochs.py`: `test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replace_it`,
+`test_a_replaced_cluster_that_returns_does_not_take_the_archive_back`,
 `test_a_copy_from_a_single_backup_does_not_take_over_the_archive` and `test_a_cluster_from_a_single_backup_continues_the_archive_of_the_one_that_it_replaces`.
 `test_a_copy_that_is_archived_before_its_source_does_not_take_over_the_archive` is expected to fail.

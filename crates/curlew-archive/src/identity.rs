@@ -50,28 +50,36 @@ impl Store {
         self.create_empty_file(&format_cluster_path(cluster_id)).await.map(drop)
     }
 
-    /// Refuses a restored cluster without a timeline if the archive has since continued with another cluster. It then runs
-    /// beside that one, as a staging cluster does, and has not replaced it.
+    /// Refuses a cluster unless the newest timeline is its own, or of a cluster that had stopped when this one was restored.
+    /// Otherwise it is a copy that runs beside that one, as a staging cluster does, or that one has replaced it.
     async fn check_succession(&self, timelines: &[Timeline], cluster_id: u64) -> Result<()> {
-        let path = format_restore_time_path(cluster_id);
-        if timelines.iter().all(|timeline| timeline.name.cluster_id != cluster_id)
-            && let Some(newest) = timelines.last()
-            && let Some(restored_at_ms) = self.read_optional_file::<u64>(&path).await?
-            && newest.end.time_ms > restored_at_ms
-        {
-            return Err(ArchiveError::InvalidTarget(format!(
-                "timeline {} is of another cluster, which still ran after this one was restored; choose a new target, \
-                 or if this cluster has replaced that one, delete {}",
-                newest.name.number,
-                self.format_location(&path)
-            )));
-        }
-        Ok(())
+        let Some(newest) = timelines.last().filter(|newest| newest.name.cluster_id != cluster_id) else {
+            return Ok(());
+        };
+        let read_restore_time =
+            async |cluster_id| self.read_optional_file::<u64>(&format_restore_time_path(cluster_id)).await;
+        let has_timeline = timelines.iter().any(|timeline| timeline.name.cluster_id == cluster_id);
+        let reason = match read_restore_time(cluster_id).await? {
+            _ if has_timeline => "has followed this one",
+            Some(time_ms) if newest.end.time_ms > time_ms => "still ran after this one was restored",
+            // A prune has removed this cluster's timelines.
+            None if !self.has_restored_cluster(cluster_id).await?
+                && read_restore_time(newest.name.cluster_id).await?.is_some() =>
+            {
+                "was restored after this one was created"
+            }
+            _ => return Ok(()),
+        };
+        let number = newest.name.number;
+        Err(ArchiveError::InvalidTarget(format!(
+            "timeline {number} is of another cluster, which {reason}; choose a new target, or if this cluster is to \
+             replace that one, pass --after-timeline {number} once"
+        )))
     }
 
     /// Refuses a cluster that is neither one of the archive's nor restored from one. Its data would become the newest
-    /// point, and `--retain` would delete the real cluster's.
-    pub async fn check_cluster(&self, head: &LogHead) -> Result<()> {
+    /// point, and `--retain` would delete the real cluster's. A related cluster may always follow the timeline `replaced_number`.
+    pub async fn check_cluster(&self, head: &LogHead, replaced_number: Option<u32>) -> Result<()> {
         let timelines = list_timelines(self).await?;
         // A restore from a single backup or from a read-only archive has left no file. Its cluster has the records of a
         // branch with a random name. `Branch::FIRST` is no evidence, because every cluster starts in it.
@@ -88,6 +96,9 @@ impl Store {
         if timelines.is_empty() || is_related || is_recorded {
             if let Some(time_ms) = head.restored_at_ms.filter(|_| !is_recorded) {
                 self.write_restore_time(head.cluster_id, time_ms).await?;
+            }
+            if timelines.last().map(|newest| newest.name.number) == replaced_number {
+                return Ok(());
             }
             return self.check_succession(&timelines, head.cluster_id).await;
         }

@@ -13,7 +13,9 @@ use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+};
 
 use crate::error::{ArchiveError, Result};
 use crate::names::{TIMELINES_DIRECTORY, TimelineName};
@@ -22,6 +24,10 @@ use crate::names::{TIMELINES_DIRECTORY, TimelineName};
 const MARKER_PATH: &str = "curlew-archive";
 const MARKER_TEXT: &str =
     "This is an archive of `curlew backup`. `curlew backup TARGET --list` shows what it covers.\n";
+
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// The timeout of an upload allows for this rate, because its progress cannot be observed.
+const MIN_UPLOAD_BYTES_PER_S: u64 = 32 << 10;
 
 /// Where a backup is.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +72,8 @@ impl fmt::Display for Target {
 pub struct Store {
     target: Target,
     objects: Arc<dyn ObjectStore>,
+    /// For large uploads to S3. It has no timeout, because the wait for a response would include the upload.
+    uploads: Option<Arc<dyn ObjectStore>>,
 }
 
 pub(crate) struct ListedFile {
@@ -75,8 +83,13 @@ pub(crate) struct ListedFile {
     pub written_at_ms: u64,
 }
 
-/// Reads the endpoint, the region and the credentials from the `AWS_*` variables.
-fn connect_to_s3(bucket: &str, prefix: &Path) -> object_store::Result<Arc<dyn ObjectStore>> {
+/// Reads the endpoint, the region and the credentials from the `AWS_*` variables. A request fails after
+/// `read_timeout` without a response or a part of one, unless `AWS_TIMEOUT` limits its whole duration.
+fn connect_to_s3(
+    bucket: &str,
+    prefix: &Path,
+    read_timeout: Option<Duration>,
+) -> object_store::Result<Arc<dyn ObjectStore>> {
     #[allow(deprecated, reason = "the alternative with post-quantum key exchange needs cmake to build")]
     let provider = rustls::crypto::ring::default_provider();
     // It fails only if a provider is installed already.
@@ -85,6 +98,14 @@ fn connect_to_s3(bucket: &str, prefix: &Path) -> object_store::Result<Arc<dyn Ob
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
     let retry = RetryConfig { backoff, max_retries: 6, retry_timeout: Duration::from_secs(45) };
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    if std::env::var_os("AWS_TIMEOUT").is_none() {
+        // Only `ClientOptions` can disable it, and those would replace what the other variables have set.
+        builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "7days");
+        let key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
+        if let (Some(timeout), None) = (read_timeout, builder.get_config_value(&key)) {
+            builder = builder.with_config(key, format!("{}s", timeout.as_secs()));
+        }
+    }
     let mut endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint].into_iter();
     if endpoints.any(|key| builder.get_config_value(&key).is_some_and(|url| url.starts_with("http://"))) {
         builder = builder.with_allow_http(true);
@@ -98,10 +119,16 @@ impl Store {
         let objects = match target {
             Target::Directory(path) => LocalFileSystem::new_with_prefix(path)
                 .map(|files| Arc::new(files.with_fsync(true).with_automatic_cleanup(true)) as _),
-            Target::S3 { bucket, prefix } => connect_to_s3(bucket, prefix),
+            Target::S3 { bucket, prefix } => connect_to_s3(bucket, prefix, Some(READ_TIMEOUT)),
         };
         let objects = objects.map_err(|error| create_store_error(target, &error))?;
-        Ok(Self { target: target.clone(), objects })
+        let uploads = match target {
+            Target::Directory(_) => None,
+            Target::S3 { bucket, prefix } => Some(
+                connect_to_s3(bucket, prefix, None).map_err(|error| create_store_error(target, &error))?,
+            ),
+        };
+        Ok(Self { target: target.clone(), objects, uploads })
     }
 
     /// Opens the archive at `target`, or creates one if `target` is new or empty.
@@ -193,7 +220,17 @@ impl Store {
         if path != MARKER_PATH && matches!(self.target, Target::Directory(_)) {
             self.check_available().await?;
         }
-        self.objects.put(&path.into(), bytes.into()).await.map(drop).map_err(self.convert_error(path))
+        let (location, upload_time) =
+            (Path::from(path), Duration::from_secs(bytes.len() as u64 / MIN_UPLOAD_BYTES_PER_S));
+        let result = match self.uploads.as_ref().filter(|_| !upload_time.is_zero()) {
+            Some(uploads) => {
+                tokio::time::timeout(READ_TIMEOUT + upload_time, uploads.put(&location, bytes.into()))
+                    .await
+                    .map_err(|error| create_store_error(self.format_location(path), &error))?
+            }
+            None => self.objects.put(&location, bytes.into()).await,
+        };
+        result.map(drop).map_err(self.convert_error(path))
     }
 
     /// Creates an empty file at `path`, and returns false if one exists.

@@ -473,7 +473,7 @@ async fn only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive() {
             ended_epochs: Vec::new(),
             restored_at_ms: None,
         };
-        match fixture.store.check_cluster(&head).await {
+        match fixture.store.check_cluster(&head, None).await {
             Err(ArchiveError::InvalidTarget(_)) => false,
             result => result.map(|()| true).unwrap(),
         }

@@ -203,4 +203,8 @@ pub struct LogPage {
     /// The branches before it.
     #[serde(default)]
     pub ended_branches: EndedBranches,
+    /// A requested name that another table has had since the page's start, and the last deploy that took it from one.
+    /// The pages lack that table's changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_table: Option<(String, Seq)>,
 }

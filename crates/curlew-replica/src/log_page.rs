@@ -99,6 +99,9 @@ impl LogQuery {
             next = record.seq.next();
         }
         Ok(LogPage {
+            replaced_table: (!table_ids.is_empty())
+                .then(|| formatter.find_table_replacement(&self.tables, from))
+                .flatten(),
             next,
             lines,
             applied_seq: version.seq(),

@@ -32,6 +32,8 @@ struct LogLine<'a> {
     error: Option<LoggedError<'a>>,
     mutations: Vec<LoggedMutation<'a>>,
     events: Vec<LoggedEvent<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    revoked_subjects: Vec<&'a str>,
 }
 
 #[derive(Serialize)]
@@ -95,7 +97,7 @@ impl<'a> LogFormatter<'a> {
         let restore_names = |value| LoggedValue(shapes.unpack_value(value).unwrap_or(Cow::Borrowed(value)));
         let has_rows = record.effects.iter().any(|effect| matches!(effect, Effect::WriteRow { .. }));
         let catalog = if has_rows { self.load_catalog(record.seq) } else { None };
-        let (mut mutations, mut events) = (Vec::new(), Vec::new());
+        let (mut mutations, mut events, mut revoked_subjects) = (Vec::new(), Vec::new(), Vec::new());
         for effect in &record.effects {
             match *effect {
                 Effect::WriteRow { table, key, row } => {
@@ -112,9 +114,10 @@ impl<'a> LogFormatter<'a> {
                 Effect::Emit { room, name, data } => {
                     events.push(LoggedEvent { room, name, data: restore_names(data) });
                 }
+                Effect::Revoke { subject } | Effect::RevokeThrough { subject, .. } => {
+                    revoked_subjects.push(subject)
+                }
                 Effect::AdvanceSerial { .. }
-                | Effect::Revoke { .. }
-                | Effect::RevokeThrough { .. }
                 | Effect::WriteTask { .. }
                 | Effect::SetSizeLimit(_)
                 | Effect::RaiseClusterVersion(_)
@@ -158,8 +161,29 @@ impl<'a> LogFormatter<'a> {
             error,
             mutations,
             events,
+            revoked_subjects,
         };
         Ok(serde_json::to_string(&line).expect("each value of a log line is validated"))
+    }
+
+    /// Returns the last deploy from record `from` on that took one of `names` from another table than the one that has it
+    /// now, with that name.
+    pub fn find_table_replacement(&mut self, names: &[String], from: Seq) -> Option<(String, Seq)> {
+        let (version, mut seq) = (self.version, self.version.seq());
+        let get_id = |catalog: &Catalog, name: &str| catalog.get_table(name).map(|table| table.id);
+        while let Some((deploy_seq, _)) =
+            find_catalog(version.store(), seq).filter(|(deploy_seq, _)| *deploy_seq >= from)
+        {
+            seq = Seq(deploy_seq.0.checked_sub(1)?);
+            let catalog = self.load_catalog(seq)?;
+            let is_replaced = |name: &&String| {
+                get_id(catalog, name).is_some_and(|id| Some(id) != get_id(version.catalog(), name))
+            };
+            if let Some(name) = names.iter().find(is_replaced) {
+                return Some((name.clone(), deploy_seq));
+            }
+        }
+        None
     }
 
     /// Returns the catalog under which record `seq` ran, if it is retained.

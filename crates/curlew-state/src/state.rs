@@ -114,6 +114,12 @@ impl State {
         self.trees.put(METADATA_TREE, crate::RESTORE_TIME_KEY, &crate::encoding::encode_value(&time_ms));
     }
 
+    /// Adds those of `revocations` that it lacks without a record, so it is only for a state that no cluster has yet.
+    /// Returns how many subjects that changes.
+    pub fn add_revocations(&mut self, revocations: &crate::RevocationTimes) -> usize {
+        revocations.write_missing(&mut self.trees)
+    }
+
     /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.
     pub fn pause_all_tasks(&mut self) {
         self.deployment.catalog.tasks().for_each(|task| write_pause(&mut self.trees, &task.name, true));

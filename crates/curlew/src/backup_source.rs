@@ -13,7 +13,7 @@ use curlew_archive::{
 use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::BackupSummary;
 use curlew_replica::BackupReplay;
-use curlew_state::{Batch, BatchError, TreeId, Version};
+use curlew_state::{Batch, BatchError, REVOCATIONS_TREE, RevocationTimes, TreeId, Version};
 use curlew_storage::{Checkpoint, CheckpointStore, RangeInfo};
 use curlew_types::Seq;
 use futures_util::{StreamExt, stream};
@@ -196,10 +196,19 @@ impl LocalBackup {
         self.log.is_some()
     }
 
-    /// Makes `checkpoint` and `summary` those of the chosen point.
-    pub async fn advance_to_point(&mut self) -> anyhow::Result<()> {
-        if self.has_log() {
-            let (replay, manifest) = (self.replay_log().await?, self.checkpoint.get_manifest());
+    /// Makes `checkpoint` and `summary` those of the chosen point, with `revocations` added.
+    pub async fn advance_to_point(&mut self, mut revocations: RevocationTimes) -> anyhow::Result<()> {
+        find_tree_entry(&self.checkpoint, REVOCATIONS_TREE, |key, value| {
+            revocations.remove_covered(key, value);
+            None::<()>
+        })?;
+        if self.has_log() || !revocations.is_empty() {
+            let (mut replay, manifest) = (self.replay_log().await?, self.checkpoint.get_manifest());
+            if let subject_count @ 1.. = replay.add_revocations(&revocations) {
+                print_notice(format_args!(
+                    "subjects that were revoked after that point and stay revoked: {subject_count}"
+                ));
+            }
             let bar = create_byte_bar("writing the restored state", manifest.get_total_bytes());
             // The new backup shares the files of the ranges that have not changed.
             self.store.commit_manifest(manifest.clone())?;

@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -64,7 +64,7 @@ impl ConnectionOptions {
             urls = local.urls;
             secret_file.get_or_insert(local.secret_file);
         }
-        let credential = match (self.acting_subject, token, secret_file) {
+        let credential = match (self.acting_subject, token, secret_file.clone()) {
             (Some(subject), _, secret_file) => {
                 let path = secret_file.context("--as needs --secret-file, or a running `curlew dev`")?;
                 let signer = TokenSigner::create_for_user(&read_secret(&path)?, subject, self.acting_roles)?;
@@ -77,7 +77,7 @@ impl ConnectionOptions {
             (None, None, None) => Credential::Anonymous,
         };
         let endpoints = Endpoints::parse_with_ca_file(urls, self.ca_file.as_deref())?;
-        Ok(Connection { endpoints, credential, timeout: self.timeout })
+        Ok(Connection { endpoints, credential, secret_file, timeout: self.timeout })
     }
 }
 
@@ -90,7 +90,8 @@ pub fn read_secret(secret_file: &Path) -> anyhow::Result<ClusterSecret> {
 /// Mints tokens for one identity.
 #[derive(Clone)]
 pub struct TokenSigner {
-    key: TokenKey,
+    /// Clones share it.
+    key: Arc<RwLock<TokenKey>>,
     subject: String,
     roles: Vec<String>,
     /// How far this host's clock is known to be ahead of the cluster time. Clones share it.
@@ -101,7 +102,7 @@ impl TokenSigner {
     /// Creates a signer for the built-in `role`, whose name is also the subject.
     pub fn new(secret: &ClusterSecret, role: &'static str) -> Self {
         Self {
-            key: TokenKey::new(secret),
+            key: Arc::new(TokenKey::new(secret).into()),
             subject: role.into(),
             roles: vec![role.into()],
             clock_lead_ms: Arc::default(),
@@ -112,7 +113,17 @@ impl TokenSigner {
     fn create_for_user(secret: &ClusterSecret, subject: String, roles: Vec<String>) -> anyhow::Result<Self> {
         let key = TokenKey::new(secret);
         key.mint(&subject, &roles, read_unix_time_ms(), MINTED_TOKEN_TTL)?;
-        Ok(Self { key, subject, roles, clock_lead_ms: Arc::default() })
+        Ok(Self { key: Arc::new(key.into()), subject, roles, clock_lead_ms: Arc::default() })
+    }
+
+    /// Signs with the present contents of `secret_file` from now on, if it is readable.
+    fn reload_secret(&self, secret_file: &Path) {
+        // A pipe has no contents for a second read, and may block it.
+        if secret_file.is_file()
+            && let Ok(secret) = read_secret(secret_file)
+        {
+            *self.key.write().expect("no holder of the lock panics") = TokenKey::new(&secret);
+        }
     }
 
     pub fn mint_token(&self) -> String {
@@ -123,7 +134,8 @@ impl TokenSigner {
         let lead_ms = self.clock_lead_ms.load(Ordering::Relaxed);
         // Only the issue time moves back, because a gateway also checks the expiry against its own clock.
         let ttl = MINTED_TOKEN_TTL + Duration::from_millis(lead_ms);
-        let token = self.key.mint(&self.subject, &self.roles, local_time_ms.saturating_sub(lead_ms), ttl);
+        let key = self.key.read().expect("no holder of the lock panics");
+        let token = key.mint(&self.subject, &self.roles, local_time_ms.saturating_sub(lead_ms), ttl);
         token.expect("the signer's identity is within the limits of a token")
     }
 }
@@ -152,6 +164,7 @@ pub struct Connection {
     pub endpoints: Endpoints,
     pub timeout: Duration,
     credential: Credential,
+    secret_file: Option<PathBuf>,
 }
 
 impl Connection {
@@ -182,12 +195,24 @@ impl Connection {
     /// Makes later tokens valid at once although this host's clock is ahead. Only HTTP reports the cluster time with
     /// a refusal, so this precedes each WebSocket.
     async fn detect_clock_lead(&self) -> anyhow::Result<()> {
-        if matches!(self.credential, Credential::Signer(_)) {
+        if self.has_secret() {
             let client = self.create_http_client()?.with_timeout(CLOCK_PROBE_TIMEOUT);
             // A gateway checks the token, and then refuses the empty name. The WebSocket reports any other failure.
             _ = client.call("", &Payload::EMPTY_OBJECT, &CallOptions::default()).await;
         }
         Ok(())
+    }
+
+    /// Returns whether the command signs its own tokens.
+    pub fn has_secret(&self) -> bool {
+        matches!(self.credential, Credential::Signer(_))
+    }
+
+    /// Reads the secret file again, because the secret may have been rotated.
+    pub fn reload_secret(&self) {
+        if let (Credential::Signer(signer), Some(path)) = (&self.credential, &self.secret_file) {
+            signer.reload_secret(path);
+        }
     }
 
     pub fn create_token(&self) -> Option<String> {
@@ -229,8 +254,9 @@ impl Connection {
             Credential::Anonymous => TokenSource::Anonymous,
             Credential::Token(token) => TokenSource::Fixed(token.clone()),
             Credential::Signer(signer) => {
-                let signer = signer.clone();
+                let (signer, secret_file) = (signer.clone(), self.secret_file.clone());
                 TokenSource::from_provider(move || {
+                    secret_file.as_deref().inspect(|path| signer.reload_secret(path));
                     std::future::ready(Ok::<_, Infallible>(signer.mint_token()))
                 })
             }
@@ -287,7 +313,7 @@ mod tests {
             }
         });
         let credential = Credential::Signer(Box::new(TokenSigner::new(secret, ADMIN_ROLE)));
-        Connection { endpoints, credential, timeout: Duration::from_secs(20) }
+        Connection { endpoints, credential, secret_file: None, timeout: Duration::from_secs(20) }
     }
 
     #[test]
@@ -338,8 +364,12 @@ mod tests {
         // The runtime never runs the request, so nothing connects.
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let endpoints = Endpoints::parse_with_ca_file(["http://127.0.0.1:0"], None).unwrap();
-        let connection =
-            Connection { endpoints, credential: Credential::Anonymous, timeout: Duration::from_secs(1) };
+        let connection = Connection {
+            endpoints,
+            credential: Credential::Anonymous,
+            secret_file: None,
+            timeout: Duration::from_secs(1),
+        };
         let session = AdminSession::new(connection).unwrap();
         let mut request = Box::pin(session.send::<()>(AdminRequest::Verify {}));
         let context = runtime.enter();

@@ -2,6 +2,7 @@
 
 mod admin_session;
 mod allocator;
+mod archived_revocations;
 mod backup_directory;
 mod backup_source;
 mod commands;

@@ -20,6 +20,8 @@ pub struct LogReader {
     cursor: Option<Cursor>,
     /// The first page's last applied record.
     initial_applied_seq: Option<Seq>,
+    /// Whether the caller has named a position, and so means the tables that had its names there.
+    has_start: bool,
     delay: Option<Duration>,
 }
 
@@ -33,6 +35,7 @@ impl LogReader {
             tables: Vec::new(),
             cursor: None,
             initial_applied_seq: None,
+            has_start: from.is_some(),
             delay: Some(Duration::ZERO),
         }
     }
@@ -67,7 +70,8 @@ impl LogReader {
     ///
     /// # Errors
     /// `failed_precondition` once a restore, a forced recovery or a rollback has reassigned the sequence numbers, or if
-    /// the reader starts past the log's end, which a reader of this history never does.
+    /// the reader starts past the log's end, which a reader of this history never does. It also fails if a
+    /// deploy has given a table's name to another table since the reader's start.
     pub fn accept_page(&mut self, page: LogPage) -> Result<String, CallError> {
         let initial_applied_seq = *self.initial_applied_seq.get_or_insert(page.applied_seq);
         let last_seq = Seq(page.next.0.saturating_sub(1));
@@ -83,6 +87,15 @@ impl LogReader {
             let message = format!(
                 "cannot start at record {}, because the log ends at record {}; the cluster may have been restored or recovered",
                 page.next, page.applied_seq
+            );
+            return Err(CallError::system(SystemCode::FailedPrecondition, message));
+        }
+        if let Some((name, seq)) =
+            page.replaced_table.filter(|(_, seq)| self.has_start || *seq > initial_applied_seq)
+        {
+            let message = format!(
+                "the deploy of record {seq} dropped or renamed the table {name:?}, and another table has that name now; \
+                 export it again, or read the log without naming a table"
             );
             return Err(CallError::system(SystemCode::FailedPrecondition, message));
         }
@@ -110,6 +123,7 @@ mod tests {
             epoch: Epoch(epoch),
             branch: Some(curlew_types::Branch::FIRST),
             ended_branches: Default::default(),
+            replaced_table: None,
         }
     }
 
@@ -124,6 +138,19 @@ mod tests {
         );
         reader.accept_page(create_page(1, 10, 50)).unwrap();
         assert_eq!(reader.get_delay(), None);
+    }
+
+    #[test]
+    fn a_replaced_table_fails_a_reader_unless_it_began_later_without_a_position() {
+        let create_replaced_page =
+            |seq| LogPage { replaced_table: Some(("jobs".into(), Seq(seq))), ..create_page(1, 5, seq) };
+        assert!(LogReader::new(Some(Seq(2)), true).accept_page(create_replaced_page(9)).is_err());
+        let mut reader = LogReader::new(None, true);
+        for _ in 0..2 {
+            reader.accept_page(create_replaced_page(9)).unwrap();
+        }
+        let error = reader.accept_page(create_replaced_page(10)).unwrap_err();
+        assert_eq!(error.system_code(), Some(SystemCode::FailedPrecondition));
     }
 
     #[test]

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use curlew_protocol::admin::BackupSummary;
-use curlew_state::{AppliedRecords, BackupContents, BatchError, State, StateConfig, Version};
+use curlew_state::{
+    AppliedRecords, BackupContents, BatchError, RevocationTimes, State, StateConfig, Version,
+};
 use curlew_storage::{
     Checkpoint, CheckpointConfig, CheckpointStore, CheckpointWriter, StorageError, WriterStep,
 };
@@ -59,6 +61,11 @@ impl BackupReplay {
             batches = &batches[batch_count.max(1)..];
         }
         Ok(())
+    }
+
+    /// See [`State::add_revocations`].
+    pub fn add_revocations(&mut self, revocations: &RevocationTimes) -> usize {
+        self.state.add_revocations(revocations)
     }
 
     /// Returns the present state.

@@ -16,6 +16,7 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use crate::admin_session::AdminSession;
+use crate::archived_revocations::read_revocations;
 use crate::backup_source::{LocalBackup, PointOptions, open_archive};
 use crate::connection::{Connection, ConnectionOptions};
 use crate::file_transfers::transfer_files;
@@ -53,7 +54,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         "{} already belongs to a cluster; a restore needs empty nodes",
         status.name
     );
-    backup.advance_to_point().await?;
+    let revocations = match open_archive(&options.target).await? {
+        Some(archive) => read_revocations(&archive).await?,
+        None => Default::default(),
+    };
+    backup.advance_to_point(revocations).await?;
     let LocalBackup { store, checkpoint, summary, .. } = &backup;
     let manifest = checkpoint.get_manifest();
     connection.timeout += Duration::from_secs(manifest.get_total_bytes() / MIN_BYTES_PER_S);

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use curlew_archive::{
-    BaseName, Cutoff, HeadFile, RangePaths, Scrubber, Store, Target, Timeline, TimelineName, WriterLock,
-    list_timelines, plan_prune, plan_restore,
+    ArchiveError, BaseName, Cutoff, HeadFile, RangePaths, Scrubber, Store, Target, Timeline, TimelineName,
+    WriterLock, list_timelines, plan_prune, plan_restore,
 };
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::{BackupSummary, LogHead};
-use curlew_types::Seq;
+use curlew_types::{Epoch, Seq};
 use tokio::sync::watch;
 
 use super::bases::{LatestBase, PendingBase, read_log_head};
@@ -28,6 +28,8 @@ use crate::stop_signals::StopSignals;
 const MAX_LOG_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each attempt has a node write a checkpoint.
 const MAX_BASE_RETRY_DELAY: Duration = Duration::from_secs(60);
+const STALLED_COPIER_TIMEOUT: Duration = Duration::from_secs(2);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
 const BASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The archive is pruned this many times in each `--retain`, and at least once in the interval.
 const PRUNES_PER_RETENTION: u32 = 8;
@@ -48,6 +50,8 @@ struct Archiver<'a> {
     hold_id: u32,
     should_follow: bool,
     retention: Option<Duration>,
+    /// The timeline of another cluster that the operator lets this one follow.
+    replaced_number: Option<u32>,
     /// Set by a signal, or without `--follow` by the completed base.
     is_stopping: watch::Sender<bool>,
     last_added_base: RefCell<Option<(BaseName, BackupSummary)>>,
@@ -64,6 +68,7 @@ pub async fn run_archiver(
     target: &Target,
     should_follow: bool,
     retention: Option<Duration>,
+    replaced_number: Option<u32>,
 ) -> anyhow::Result<Option<BackupSummary>> {
     let store = Store::open_or_create_archive(target).await?;
     let archiver = Archiver {
@@ -74,6 +79,7 @@ pub async fn run_archiver(
         store: &store,
         should_follow,
         retention,
+        replaced_number,
         is_stopping: watch::Sender::new(false),
         last_added_base: RefCell::default(),
         next_prune_at: Cell::new(Instant::now()),
@@ -135,7 +141,10 @@ async fn check_timeline_end(store: &Store, name: TimelineName, end_seq: Seq) -> 
 
 impl Archiver<'_> {
     fn create_retry_policy(&self, max_delay: Duration) -> RetryPolicy {
-        RetryPolicy { max_delay: self.should_follow.then_some(max_delay) }
+        RetryPolicy {
+            max_delay: self.should_follow.then_some(max_delay),
+            has_secret: self.session.connection.has_secret(),
+        }
     }
 
     /// Returns the last timeline and its last record, once it has stopped.
@@ -170,7 +179,14 @@ impl Archiver<'_> {
             let (copier, started_at) =
                 (LogCopier::new(self.session, self.store, retry, name, end), Instant::now());
             let gap_end = self.find_gap(name, first_base, head.time_ms).await?;
-            let copy_end = self.write_timeline(&copier, latest_base, pending_base, gap_end).await?;
+            let copy_end = self.write_timeline(&copier, latest_base, pending_base, gap_end).await;
+            // The store may be full. The next single backup then has the space of the obsolete files.
+            if !self.should_follow
+                && matches!(&copy_end, Err(error) if matches!(error.downcast_ref(), Some(ArchiveError::Store { .. })))
+            {
+                _ = self.prune_if_due(&copier).await;
+            }
+            let copy_end = copy_end?;
             let last_seq = copier.get_progress().end.seq;
             let reason = match copy_end {
                 CopyEnd::Gap(reason) => Some(reason),
@@ -238,8 +254,21 @@ impl Archiver<'_> {
     }
 
     async fn check_cluster(&self, head: &LogHead) -> anyhow::Result<()> {
-        let check = async || Ok(self.store.check_cluster(head).await?);
+        let check = async || Ok(self.store.check_cluster(head, self.replaced_number).await?);
         self.create_retry_policy(MAX_LOG_RETRY_DELAY).run_step("continue the archive", check).await
+    }
+
+    /// After a failure, the next attempt goes to another endpoint of `epoch`, because the node's disk may be full.
+    async fn create_base(&self, epoch: Epoch) -> anyhow::Result<PendingBase> {
+        let index = self.session.get_endpoint_index();
+        let result = PendingBase::create(self.session).await;
+        if result.is_err()
+            && self.should_follow
+            && let Some(other_index) = self.session.find_other_endpoint(index, epoch).await
+        {
+            self.session.select_endpoint(other_index);
+        }
+        result
     }
 
     async fn create_first_base(&self, head: &LogHead) -> anyhow::Result<PendingBase> {
@@ -252,7 +281,15 @@ impl Archiver<'_> {
                 )
                 .await?;
             }
-            PendingBase::create(self.session).await
+            let base = self.create_base(head.cursor.epoch).await?;
+            let is_retired =
+                head.retired_epochs.iter().flatten().any(|epoch| *epoch == base.head.cursor.epoch);
+            ensure!(
+                !is_retired,
+                "the base is from a lost member, whose epoch {} is retired",
+                base.head.cursor.epoch
+            );
+            Ok(base)
         };
         self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("start a base", create_base).await
     }
@@ -326,7 +363,14 @@ impl Archiver<'_> {
             let base = match latest_base.take().filter(|latest| self.should_follow && !is_due(latest)) {
                 Some(base) => base,
                 None => {
-                    let add_base = async || self.add_base(copier, pending_base.take()).await;
+                    let add_base = async || {
+                        let result = self.add_base(copier, pending_base.take()).await;
+                        // The store may be full.
+                        if result.is_err() && self.should_follow {
+                            self.prune_if_due(copier).await?;
+                        }
+                        result
+                    };
                     self.create_retry_policy(MAX_BASE_RETRY_DELAY).run_step("add a base", add_base).await?
                 }
             };
@@ -367,9 +411,17 @@ impl Archiver<'_> {
         self.lock.renew().await?;
         let base = match pending_base {
             Some(base) => base,
-            None => PendingBase::create(self.session).await?,
+            None => self.create_base(copier.timeline().epoch).await?,
         };
-        let (timeline, end) = (copier.timeline(), copier.wait_for_record(base.name.seq).await);
+        let (timeline, mut wait) = (copier.timeline(), std::pin::pin!(copier.wait_for_record(base.name.seq)));
+        // The copier may be waiting for space.
+        let end = loop {
+            match tokio::time::timeout(STALLED_COPIER_TIMEOUT, &mut wait).await {
+                Ok(end) => break end,
+                Err(_) if self.should_follow => self.prune_if_due(copier).await?,
+                Err(_) => {}
+            }
+        };
         let log_offset_bytes = -(copier.get_progress().written_bytes as i64);
         let head = read_log_head(self.session).await?;
         ensure!(
@@ -399,8 +451,14 @@ impl Archiver<'_> {
         self.next_prune_at.set(Instant::now() + MAX_PRUNE_INTERVAL.min(retention / PRUNES_PER_RETENTION));
         let compute_cutoff_ms =
             |time_ms| Duration::from_millis(time_ms).saturating_sub(retention).as_millis() as u64;
+        // The archive's end stands still while the store is full.
+        let head =
+            read_log_head(&self.session.create_probe(self.session.get_endpoint_index(), HEAD_TIMEOUT)).await;
+        let head = head.ok().filter(|head| head.cursor.epoch == copier.timeline().epoch);
         let cutoff = Cutoff {
-            cluster_time_ms: compute_cutoff_ms(copier.get_progress().end.time_ms),
+            cluster_time_ms: compute_cutoff_ms(
+                head.map_or(copier.get_progress().end.time_ms, |head| head.time_ms),
+            ),
             local_time_ms: compute_cutoff_ms(read_unix_time_ms()),
         };
         let prune = async {

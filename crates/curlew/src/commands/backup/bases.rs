@@ -32,7 +32,8 @@ impl PendingBase {
     pub async fn create(session: &AdminSession) -> anyhow::Result<Self> {
         let earlier_head = read_log_head(session).await?;
         let backup = NodeBackup::create(session).await?;
-        let (head, seq) = (read_log_head(session).await?, backup.summary.seq);
+        // Only the node that wrote it knows its history. Another URL may be in another epoch.
+        let (head, seq) = (read_log_head(&backup.files.session).await?, backup.summary.seq);
         anyhow::ensure!(
             head.contains_cursor(earlier_head.cursor) && seq <= head.cursor.position.seq,
             "the cluster was restored or recovered during the backup"

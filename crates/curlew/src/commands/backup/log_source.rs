@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use curlew_archive::HeadFile;
+use curlew_client::HttpError;
 use curlew_protocol::admin::{AdminRequest, ArchiveRequest, BatchPage};
 use curlew_protocol::codec::take_link_message;
 use curlew_state::{Batch, BatchError, BatchId};
-use curlew_types::{Cursor, Seq, VersionRange};
+use curlew_types::{Cursor, Epoch, Seq, VersionRange};
 use tokio::time::Instant;
 
 use crate::admin_session::AdminSession;
@@ -16,6 +17,9 @@ use crate::output::print_notice;
 
 /// How long a timeline waits for a node that may hold its next record. No later record is archived meanwhile.
 pub const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a read waits before it asks for its endpoint's status, and how long it waits for that.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+const OTHER_READ_TIMEOUT: Duration = Duration::from_secs(6);
 const UNCONFIRMED_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The cluster has finalized an upgrade that this binary does not support.
@@ -62,7 +66,7 @@ pub async fn read_batches(
             if let Some(endpoint_index) = attempt_index.checked_sub(1) {
                 session.select_endpoint(endpoint_index);
             }
-            match session.send(AdminRequest::Archive(request.clone())).await? {
+            match send_read(session, &request, after.epoch).await? {
                 BatchPage::Batches { entries, applied_seq, time_ms } => {
                     match split_entries(&entries.0, last_id) {
                         Ok((entries, last)) => {
@@ -98,6 +102,35 @@ pub async fn read_batches(
             ));
         }
         tokio::time::sleep(UNCONFIRMED_RETRY_DELAY).await;
+    }
+}
+
+/// Sends `request`. If its endpoint falls silent, it also sends it to another one of `epoch`, and moves there if that
+/// answers first. The first request goes on, because a saturated link is silent too.
+async fn send_read(
+    session: &AdminSession,
+    request: &ArchiveRequest,
+    epoch: Epoch,
+) -> Result<BatchPage, HttpError> {
+    let send_to_other = async {
+        loop {
+            tokio::time::sleep(SILENCE_TIMEOUT).await;
+            let index = session.get_endpoint_index();
+            if tokio::time::timeout(SILENCE_TIMEOUT, session.get_endpoint_status(index)).await.is_err()
+                && let Some(other_index) = session.find_other_endpoint(index, epoch).await
+                && let Ok(page) = session
+                    .create_probe(other_index, OTHER_READ_TIMEOUT)
+                    .send(AdminRequest::Archive(request.clone()))
+                    .await
+            {
+                session.select_endpoint(other_index);
+                return page;
+            }
+        }
+    };
+    tokio::select! {
+        page = session.send(AdminRequest::Archive(request.clone())) => page,
+        page = send_to_other => Ok(page),
     }
 }
 

@@ -38,14 +38,19 @@ pub struct Options {
     /// Delete what no point within this period needs, such as 7d [default: delete nothing]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     retain: Option<Duration>,
+    /// Start the next timeline although the newest one, with this number, is of a cluster that may have replaced this one
+    #[arg(long, value_name = "NUMBER")]
+    after_timeline: Option<u32>,
     /// Print what the archive covers as JSON Lines, without a cluster
-    #[arg(long, conflicts_with_all = ["follow", "retain"])]
+    #[arg(long, conflicts_with_all = ["follow", "retain", "after_timeline"])]
     list: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
 
-pub async fn run(Options { target, follow, retain, list, connection }: Options) -> anyhow::Result<()> {
+pub async fn run(
+    Options { target, follow, retain, after_timeline, list, connection }: Options,
+) -> anyhow::Result<()> {
     if list {
         return list_archive(&target).await;
     }
@@ -54,7 +59,7 @@ pub async fn run(Options { target, follow, retain, list, connection }: Options) 
         Target::Directory(path) if !follow && retain.is_none() && open_archive(&target).await?.is_none() => {
             Some(copy_to_directory(&session, path).await?)
         }
-        _ => archiver::run_archiver(session, &target, follow, retain).await?,
+        _ => archiver::run_archiver(session, &target, follow, retain, after_timeline).await?,
     };
     summary.map_or(Ok(()), |summary| print_result(serde_json::to_string(&summary)?))
 }

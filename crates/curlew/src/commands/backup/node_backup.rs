@@ -26,14 +26,16 @@ pub struct NodeBackup {
 
 /// The node keeps the files until this is released or dropped.
 pub struct BackupFiles {
-    session: AdminSession,
+    /// It is pinned to that node.
+    pub session: AdminSession,
     id: BulkSessionId,
 }
 
 impl NodeBackup {
     /// Waits until a node has written a backup with every write that was acknowledged before this call.
     pub async fn create(session: &AdminSession) -> anyhow::Result<Self> {
-        let mut session = session.clone();
+        // A concurrent request must not move it between the answer and the pin.
+        let mut session = session.create_independent();
         let id = session.send(AdminRequest::Backup(BackupRequest::Begin {})).await?;
         session.pin_endpoint();
         let (files, bar) =

@@ -1,4 +1,4 @@
-"""Open bugs that make `--until` choose another point, or stop a continuous backup."""
+"""A continuous backup continues through faults of its store, its link and the node that it reads from."""
 
 import signal
 import socket
@@ -11,11 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, choose_loopback_host, create_session, wait_until
+from cluster import BINARY, TIMEOUT_S, choose_loopback_host, create_session, wait_until
 from fault_library import FaultLibrary
 from known_issues import (
-    check_known_issue,
-    mark_known_issue,
     poll_condition,
     run_faulty_ledger,
     run_plain_ledger,
@@ -24,26 +22,22 @@ from known_issues import (
 from s3_server import BUCKET, S3Server, run_s3_server
 from test_archive import (
     Ledger,
+    export_items,
     follow_cluster,
     list_timelines,
     parse_items,
     run_offline,
     wait_for_archive,
 )
+from test_archive_points import HOUR_S, count_bases
 
-HOUR_S = 3600
 LINK_BYTES_PER_S = 4096
-
-
-def count_bases(target: str) -> int:
-    return sum(len(timeline["bases"]) for timeline in list_timelines(target))
 
 
 def has_record(target: str, seq: int) -> bool:
     return any(timeline["bases"] and timeline["end"]["seq"] >= seq for timeline in list_timelines(target))
 
 
-@mark_known_issue
 def test_a_full_archive_is_pruned(tmp_path: Path) -> None:
     target, faults = str(tmp_path / "archive"), FaultLibrary(tmp_path / "faults")
     with run_plain_ledger(tmp_path) as ledger:
@@ -57,10 +51,24 @@ def test_a_full_archive_is_pruned(tmp_path: Path) -> None:
         with faults.preload_library():
             result = ledger.cluster.try_command("backup", target, "--retain=2s")
     assert "No space left" in result.stderr
-    check_known_issue(count_bases(target) < 3, "a full archive keeps the bases that --retain makes obsolete")
+    assert count_bases(target) < 3, "a full archive keeps the bases that --retain makes obsolete"
 
 
-@mark_known_issue
+def test_a_follower_prunes_a_full_archive(tmp_path: Path) -> None:
+    target, faults = str(tmp_path / "archive"), FaultLibrary(tmp_path / "faults")
+    with run_plain_ledger(tmp_path) as ledger:
+        for _ in range(3):
+            ledger.put_item()
+            ledger.cluster.run_command("backup", target, "--retain=1h")
+        seq = ledger.put_item()
+        faults.set_fault("full_disk_pattern", "*/archive/@(ranges|timelines)/*")
+        with faults.preload_library(), follow_cluster(ledger.cluster, target, "--retain=2s"):
+            wait_until(lambda: len(list(tmp_path.glob("archive/timelines/*/bases/*"))) == 1, "one base is left")
+            faults.clear_fault("full_disk_pattern")
+            wait_for_archive(target, seq)
+    assert export_items(target) == ledger.compute_items(seq)
+
+
 def test_a_base_comes_from_the_next_url_if_a_node_cannot_write_a_checkpoint(tmp_path: Path) -> None:
     with run_faulty_ledger(tmp_path, 2) as (ledger, faults):
         faults.set_fault("full_disk_pattern", "*/n0/*checkpoint-*")
@@ -71,16 +79,15 @@ def test_a_base_comes_from_the_next_url_if_a_node_cannot_write_a_checkpoint(tmp_
 
         def take_base(target: str) -> None:
             with follow_cluster(ledger.cluster, target) as follower:
-                has_base = poll_condition(lambda: count_bases(target), 5)
+                has_base = poll_condition(lambda: count_bases(target), TIMEOUT_S)
                 assert follower.poll() is None
-            check_known_issue(has_base, "--follow has no base after 5 s, although the second URL's node has space")
+            assert has_base, "--follow has no base, although the second URL's node has space"
 
         # A backup also leaves a URL that is briefly unavailable.
         for index in range(3):
             take_base(str(tmp_path / f"archive{index}"))
 
 
-@mark_known_issue
 def test_a_backup_continues_on_the_next_url_if_a_node_has_a_fast_clock(tmp_path: Path) -> None:
     target = str(tmp_path / "archive")
     with run_faulty_ledger(tmp_path, 3) as (ledger, faults):
@@ -89,20 +96,24 @@ def test_a_backup_continues_on_the_next_url_if_a_node_has_a_fast_clock(tmp_path:
         wait_until(lambda: "token_expired" in create_session().get(url, headers=ledger.headers).text, "n0 is ahead")
         with follow_cluster(ledger.cluster, target) as follower:
             wait_until(lambda: follower.poll() is not None or count_bases(target), "the backup exits or has a base")
-            check_known_issue(follower.poll() is None, "--follow exits although two URLs accept its token")
+            assert follower.poll() is None, "--follow exits although two URLs accept its token"
 
 
-@mark_known_issue
 def test_a_backup_continues_after_a_rotation_of_the_secret(tmp_path: Path) -> None:
     target = str(tmp_path / "archive")
     with run_plain_ledger(tmp_path) as ledger, follow_cluster(ledger.cluster, target) as follower:
         cluster, url = ledger.cluster, f"{ledger.cluster.urls[0]}/metrics"
         wait_for_archive(target, ledger.put_item())
         new_secret = subprocess.check_output([BINARY, "secret"])
-        cluster.secret_file.write_bytes(new_secret + cluster.secret_file.read_bytes())
+
+        def replace_secret(contents: bytes) -> None:
+            (tmp_path / "next").write_bytes(contents)
+            (tmp_path / "next").replace(cluster.secret_file)
+
+        replace_secret(new_secret + b"accept " + cluster.secret_file.read_bytes())
         new_ledger = Ledger(cluster)
         wait_until(lambda: create_session().get(url, headers=new_ledger.headers).ok, "the new secret is accepted")
-        cluster.secret_file.write_bytes(new_secret)
+        replace_secret(new_secret)
         wait_until(lambda: create_session().get(url, headers=ledger.headers).status_code == 401, "the old one is not")
 
         def archive_write() -> None:
@@ -112,10 +123,9 @@ def test_a_backup_continues_after_a_rotation_of_the_secret(tmp_path: Path) -> No
         # A request from before the rotation may still return the first write.
         for _ in range(3):
             archive_write()
-        check_known_issue(follower.poll() is None, "--follow exits although its --secret-file has the new secret")
+        assert follower.poll() is None, "--follow exits although its --secret-file has the new secret"
 
 
-@mark_known_issue
 def test_a_frozen_node_delays_the_archive_by_under_four_seconds(tmp_path: Path) -> None:
     target = str(tmp_path / "archive")
     with run_plain_ledger(tmp_path, 3) as ledger, follow_cluster(ledger.cluster, target):
@@ -131,7 +141,7 @@ def test_a_frozen_node_delays_the_archive_by_under_four_seconds(tmp_path: Path) 
             cluster.processes[index].send_signal(signal.SIGSTOP)
             seq = ledger.put_item()
             is_archived = poll_condition(lambda: has_record(target, seq), deadline - time.monotonic())
-            check_known_issue(is_archived, f"the archive lacks seq {seq} 4 s after n{index} was frozen")
+            assert is_archived, f"the archive lacks seq {seq} 4 s after n{index} was frozen"
             cluster.processes[index].send_signal(signal.SIGCONT)
             cluster.urls = urls
 
@@ -169,7 +179,6 @@ def run_slow_proxy(server: S3Server, faults: FaultLibrary) -> Iterator[str]:
         listener.shutdown(socket.SHUT_RDWR)
 
 
-@mark_known_issue
 def test_a_slow_link_to_s3_that_makes_progress_does_not_time_out(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -182,5 +191,5 @@ def test_a_slow_link_to_s3_that_makes_progress_does_not_time_out(
         with run_slow_proxy(server, faults) as endpoint, faults.preload_library(), monkeypatch.context() as patch:
             patch.setenv("AWS_ENDPOINT", endpoint)
             result = run_offline("export", "items", f"--from-backup={target}")
-    check_known_issue("timed out" not in result.stderr, f"a download that makes progress fails: {result.stderr}")
+    assert "timed out" not in result.stderr, f"a download that makes progress fails: {result.stderr}"
     assert parse_items(result.stdout) == ledger.compute_items(last_seq)
