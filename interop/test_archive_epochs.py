@@ -2,12 +2,16 @@
 
 import shutil
 import signal
+import threading
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, choose_loopback_host, run_nodes, wait_until
+from cluster import TIMEOUT_S, Cluster, choose_loopback_host, create_session, run_nodes, wait_until
 from known_issues import check_known_issue, mark_known_issue
 from test_archive import Ledger, create_cluster, export_items, list_timelines, parse_items, run_offline
 from test_archive_faults import restart_node, run_follower, run_ledger
@@ -79,6 +83,61 @@ def test_the_backup_leaves_lost_members_that_still_run_and_never_returns(tmp_pat
         cluster.stop_node(0, signal.SIGKILL)
         assert run_offline(*arguments, "--timeout=4s").returncode == 1
     assert len(list_timelines(target)) == 2
+
+
+@contextmanager
+def run_proxy(url: str, should_forward: Callable[[bytes], bool]) -> Iterator[str]:
+    """Yields a proxy of `url`, which closes the connection of a request whose body `should_forward` refuses."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def handle_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if should_forward(body):
+                response = create_session().request(
+                    self.command, url + self.path, data=body, headers=dict(self.headers)
+                )
+                self.send_response_only(response.status_code)
+                self.end_headers()
+                self.wfile.write(response.content)
+
+        do_GET = do_POST = handle_request  # noqa: N815
+
+    with ThreadingHTTPServer((choose_loopback_host(), 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield "http://{}:{}".format(*server.socket.getsockname())
+        server.shutdown()
+
+
+def test_a_base_that_a_lost_member_has_written_is_not_stored(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_ledger(tmp_path, 3) as ledger:
+        cluster = ledger.cluster
+        isolate_first_node(cluster)
+        recover_first_node(cluster)
+        recovered_url, lost_url, _ = cluster.urls
+        cluster.urls = [lost_url]
+        ledger.put_item()
+        cluster.urls = [recovered_url]
+        Ledger(cluster).put_item()
+        cluster.run_command("backup", target, "--retain=1d")
+        has_begun, has_returned = threading.Event(), threading.Event()
+
+        def forward_to_recovered(body: bytes) -> bool:
+            if has_begun.is_set() and b"readBatches" in body:
+                has_returned.set()
+            return b"begin" not in body
+
+        def forward_to_lost(body: bytes) -> bool:
+            # The base is complete only once the log is read from the recovered node again.
+            if b"getStatus" in body:
+                has_begun.set()
+                has_returned.wait(TIMEOUT_S)
+            return True
+
+        with run_proxy(recovered_url, forward_to_recovered) as first, run_proxy(lost_url, forward_to_lost) as second:
+            result = run_offline("backup", target, f"--url={first},{second}", f"--secret-file={cluster.secret_file}")
+        assert (has_returned.is_set(), result.returncode) == (True, 1), result.stderr
+        assert export_items(target) == export_live_items(cluster)
 
 
 def test_the_backup_waits_for_a_stopped_node_that_the_lost_members_have_removed(tmp_path: Path) -> None:

@@ -38,3 +38,4 @@ Nodes of 0.4.0 do not report their retired epochs, so the check needs an upgrade
 
 `test_the_next_timeline_follows_an_abandoned_recovery` and `test_the_backup_leaves_lost_members_that_still_run_and_never_returns` in
 `interop/test_archive_epochs.py`, and `test_the_backup_waits_for_a_stopped_node_that_the_lost_members_have_removed` for the second tester's case.
+`test_a_base_that_a_lost_member_has_written_is_not_stored` has the third's.
