@@ -395,6 +395,24 @@ def test_every_damaged_or_missing_file_is_named_and_never_restored(ledger: Ledge
         stop_follower(follower)
     logs, [base] = sorted(directory.glob("timelines/*/log/*")), directory.glob("timelines/*/bases/*")
     assert len(logs) >= 3
+    # Its parity makes up for any one log file.
+    expected_items = ledger.compute_items(max(ledger.calls))
+    for path in logs:
+        contents = path.read_bytes()
+        for damage_file in (lambda path: path.write_bytes(b"decayed"), Path.unlink):
+            damage_file(path)
+            result = run_offline("export", "items", f"--from-backup={target}")
+            assert f"{path} is damaged" in result.stderr
+            assert (result.returncode, parse_items(result.stdout)) == (0, expected_items)
+        path.write_bytes(contents)
+    # It does not for several of one group.
+    saved_contents = {path: path.read_bytes() for path in logs[:3]}
+    for path in saved_contents:
+        path.write_bytes(b"decayed")
+    assert_export_fails(target, "is damaged")
+    for path, contents in saved_contents.items():
+        path.write_bytes(contents)
+    shutil.rmtree(*directory.glob("timelines/*/parity"))
     with run_nodes(create_cluster(tmp_path / "restored", 1)) as cluster:
         for path in [*logs, base, *directory.glob("ranges/*")]:
             contents = path.read_bytes()
@@ -406,7 +424,6 @@ def test_every_damaged_or_missing_file_is_named_and_never_restored(ledger: Ledge
             assert_export_fails(target, "no complete base" if path == base else str(path.parent / path.name[:20]))
             path.write_bytes(contents)
         cluster.run_command("restore", target)
-        expected_items = ledger.compute_items(max(ledger.calls))
         assert parse_items(cluster.run_command("export", "items")) == expected_items
 
     # An earlier base replaces a damaged one.

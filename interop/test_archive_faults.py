@@ -175,6 +175,7 @@ def test_a_log_file_before_the_newest_base_is_copied_from_the_nodes_again(
         ledger.cluster.run_command("backup", target)
         path = find_file(directory, "timelines/*/log/*")
         damage_file(path)
+        shutil.rmtree(path.parent.with_name("parity"))
         assert_export_fails(target, "is damaged", f"--until={seqs[1]}")
         with run_follower(ledger.cluster, directory) as follower:
             follower.wait_for_text(path.name[:20])
@@ -199,20 +200,24 @@ def test_a_damaged_log_file_that_no_node_has_is_named(tmp_path: Path) -> None:
     with run_ledger(tmp_path, 1) as ledger:
         lose_old_log_file(ledger, directory)
         path = find_file(directory, "timelines/*/log/*")
+        corrupt_file(find_file(directory, "timelines/*/parity/*"))
         with run_follower(ledger.cluster, directory) as follower:
             follower.wait_for_text(f"{path} is damaged")
             follower.wait_for_text("to the next base cannot be restored")
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="known issue: an archive has one copy of each record")
-def test_the_points_of_a_damaged_log_file_that_no_node_has_are_restored(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_the_points_of_a_damaged_log_file_that_no_node_has_are_restored(tmp_path: Path, is_deleted: bool) -> None:
     directory = tmp_path / "archive"
     with run_ledger(tmp_path, 1) as ledger:
         seq = lose_old_log_file(ledger, directory)
-    result = run_offline("export", "items", f"--from-backup={directory}", f"--until={seq}")
-    if "is damaged" in result.stderr:
-        raise FileNotFoundError(result.stderr)
-    assert parse_items(result.stdout) == ledger.compute_items(seq)
+        if is_deleted:
+            find_file(directory, "timelines/*/log/*").unlink()
+        assert export_items(str(directory), f"--until={seq}") == ledger.compute_items(seq)
+        with run_follower(ledger.cluster, directory) as follower:
+            follower.wait_for_text("it was rebuilt from its parity")
+    shutil.rmtree(min(directory.glob("timelines/*/parity")))
+    assert export_items(str(directory), f"--until={seq}") == ledger.compute_items(seq)
 
 
 def test_a_sealed_node_keeps_its_log_past_the_retention_time(tmp_path: Path) -> None:

@@ -12,6 +12,6 @@ Removing nothing in a start's first minute was rejected, because it does not hel
 
 **Cost.** One rename and one sync of the directory a minute. A restart starts the hold's hour again.
 
-**Still open.** A disk that is still full then removes held log, because the alternative is that the cluster takes no writes. `a_full_disk_keeps_the_segments_that_an_archive_needs` is expected to fail.
+**Still open.** A disk that is still full then removes held log, because no fix can keep both: with the store down and every disk full, the next write has no space unless an unarchived record gives way. Keeping the hold would let an outage of the backup's store stop the cluster's writes. Removing it loses points in time, but no row, and the backup reports the gap. A node that still has the records supplies them, so every member's disk must be full. `a_full_disk_keeps_the_segments_that_an_archive_needs` is expected to fail.
 
 **Tests.** `test_a_hold_survives_a_restart_of_the_node` in `interop`, `a_hold_id_lasts_as_long_as_its_archive` in `curlew-archive`, and those of `holds.rs` and `retention.rs` in `curlew-replica`.

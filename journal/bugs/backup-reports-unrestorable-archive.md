@@ -22,7 +22,7 @@ A stop could instead wait for the base. That can take minutes, longer than a ser
 
 **Cost.** About four more reads a second. A stop reads one base and its log, during which no record is copied. The second scrub reads the whole archive at up to 32 MB/s, at most daily once it has run for two days.
 
-**Still open.** A log file that is damaged after the nodes have dropped its records cannot be rebuilt. That needs a second copy or parity. `test_the_points_of_a_damaged_log_file_that_no_node_has_are_restored` is expected to fail.
+A log file that no node has any more is [rebuilt from its parity](damaged-log-file-loses-points.md).
 
 **Tests.** In `interop/test_archive_faults.py`: `test_a_stop_succeeds_only_if_the_last_record_can_be_restored`, `test_a_timeline_without_a_base_fails_the_stop_the_alert_and_a_plain_restore`, `test_a_deleted_or_unreadable_file_gets_a_warning_and_a_new_base`, `test_the_listed_end_is_old_until_a_damaged_base_is_replaced`, `test_a_log_file_before_the_newest_base_is_copied_from_the_nodes_again` and `test_a_damaged_log_file_that_no_node_has_is_named`.
 The existing test of plans expected a plain restore to pass over a newest timeline without a base. It now expects the refusal.

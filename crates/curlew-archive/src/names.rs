@@ -67,6 +67,14 @@ impl TimelineName {
         format!("{TIMELINES_DIRECTORY}/{self}/log")
     }
 
+    pub(crate) fn format_parity_directory(&self) -> String {
+        format!("{TIMELINES_DIRECTORY}/{self}/parity")
+    }
+
+    pub(crate) fn format_parity_path(&self, name: &LogName) -> String {
+        format!("{}/{name}", self.format_parity_directory())
+    }
+
     /// Returns the path of its [`HeadFile`](crate::HeadFile).
     pub fn format_head_path(&self) -> String {
         format!("{TIMELINES_DIRECTORY}/{self}/head")

@@ -106,16 +106,26 @@ impl RestorePlan {
     }
 
     /// Returns the log files that lead from `base` to the point. They may overlap, and the last may pass the point.
+    /// One may be missing, if [`TimelineName::read_log_file`] can rebuild it.
     pub async fn list_log_files(&self, store: &Store, base: &BaseName) -> Result<Vec<LogName>> {
         let last_seq = if let Point::Seq(seq) = self.until { seq } else { self.end_seq };
         let mut stored = self.timeline.list_log_files(store, base.seq).await?;
         stored.sort_by_key(|(log, _)| log.first_seq);
-        let (mut logs, mut reached_seq, mut missing_seq) = (Vec::new(), base.seq, last_seq);
-        for (log, _) in stored {
-            if reached_seq >= last_seq || log.first_seq > reached_seq.next() {
-                missing_seq = Seq(log.first_seq.0.saturating_sub(1));
-                break;
-            }
+        let (mut logs, mut reached_seq, mut stored) =
+            (Vec::new(), base.seq, stored.into_iter().map(|(log, _)| log).peekable());
+        while reached_seq < last_seq {
+            let log = match stored.next_if(|log| log.first_seq <= reached_seq.next()) {
+                Some(log) => log,
+                None => match self.timeline.rebuild_log_file(store, reached_seq.next()).await {
+                    Some((log, _)) => log,
+                    None => {
+                        store.check_available().await?;
+                        let missing_seq =
+                            stored.peek().map_or(last_seq, |log| Seq(log.first_seq.0.saturating_sub(1)));
+                        return Err(self.timeline.create_hole_error(store, reached_seq, missing_seq));
+                    }
+                },
+            };
             if log.last_seq > reached_seq {
                 logs.push(log);
                 // Every later record is past the point too.
@@ -123,11 +133,7 @@ impl RestorePlan {
                 reached_seq = if is_past { last_seq } else { log.last_seq };
             }
         }
-        if reached_seq >= last_seq {
-            return Ok(logs);
-        }
-        store.check_available().await?;
-        Err(self.timeline.create_hole_error(store, reached_seq, missing_seq))
+        Ok(logs)
     }
 }
 

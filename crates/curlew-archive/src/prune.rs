@@ -29,7 +29,7 @@ pub struct PrunePlan {
     /// That base.
     pub first_kept: ArchivePosition,
     base_paths: Vec<String>,
-    /// The log files, heads and marks.
+    /// The log files, parities, heads and marks.
     timeline_paths: Vec<String>,
     range_paths: Vec<String>,
 }
@@ -79,6 +79,11 @@ pub async fn plan_prune(store: &Store, cutoff: Cutoff) -> Result<Option<PrunePla
         let obsolete_logs =
             logs.iter().filter(|(log, _)| ArchivePosition::from_log(*name, log.last_seq) < first_kept);
         timeline_paths.extend(obsolete_logs.map(|(log, _)| name.format_log_path(log)));
+        // A parity holds the data of each file in its group.
+        let groups = name.list_parity_files(store, Seq(0)).await?;
+        let obsolete_groups =
+            groups.iter().filter(|group| ArchivePosition::from_log(*name, group.first_seq) < first_kept);
+        timeline_paths.extend(obsolete_groups.map(|group| name.format_parity_path(group)));
         let obsolete_marks = broken_bases.iter().filter(|base| is_obsolete(*name, base));
         timeline_paths.extend(obsolete_marks.map(|base| name.format_broken_mark_path(base)));
         timeline_paths.extend((name.number < first_timeline.number).then(|| name.format_head_path()));

@@ -290,6 +290,32 @@ async fn pruning_keeps_every_point_from_the_cutoff_and_the_range_files_of_the_ke
 }
 
 #[tokio::test]
+async fn a_parity_rebuilds_one_file_of_its_group_and_is_pruned_with_the_first() {
+    let (fixture, timeline) = (create_one_timeline().await, create_timeline_name(1));
+    let (store, mut group, mut files) = (&fixture.store, ParityGroup::default(), Vec::new());
+    for (name, _) in timeline.list_log_files(store, Seq(0)).await.unwrap() {
+        let file = LogFile { entries: vec![vec![7; name.last_seq.0 as usize].into()] };
+        store.write_file(&timeline.format_log_path(&name), &file).await.unwrap();
+        group.add_file(timeline, name, &file);
+        files.push((name, file));
+    }
+    let (parity_path, parity) = group.take_file(timeline).unwrap();
+    store.write_file(&parity_path, &parity).await.unwrap();
+    for (name, file) in &files {
+        assert_eq!(timeline.rebuild_log_file(store, name.first_seq).await, Some((*name, file.clone())));
+    }
+    std::fs::write(fixture.get_path(&timeline.format_log_path(&files[0].0)), "decayed").unwrap();
+    assert_eq!(timeline.read_log_file(store, files[0].0).await.unwrap().0, files[0].1);
+    assert_eq!(timeline.rebuild_log_file(store, files[1].0.first_seq).await, None);
+
+    let lock = WriterLock::acquire(store).await.unwrap();
+    for (cutoff_ms, is_kept) in [(304, true), (305, false)] {
+        prune_archive(store, &lock, cutoff_ms).await.unwrap();
+        assert_eq!(fixture.get_path(&parity_path).exists(), is_kept);
+    }
+}
+
+#[tokio::test]
 async fn a_directory_has_one_writer_which_removes_unfinished_files() {
     let fixture = create_one_timeline().await;
     let unfinished_path = fixture.directory.path().join(format_range_path(1) + "#1");

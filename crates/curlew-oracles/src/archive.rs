@@ -1,6 +1,6 @@
 //! The files of an archive. An input is a payload, and the oracle adds the header and the checksum.
 
-use curlew_archive::{BaseFile, HeadFile, LogFile, decode_file, encode_file};
+use curlew_archive::{BaseFile, HeadFile, LogFile, ParityFile, decode_file, encode_file};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -20,10 +20,19 @@ fn check_value<T: Serialize + DeserializeOwned + PartialEq>(file: &[u8]) -> bool
 pub(crate) fn check_file(payload: &[u8]) -> bool {
     let mut file = [b"CURLEWAR\x01\0\0\0", payload].concat();
     file.extend(xxh3_128_with_seed(&file, xxh3_64(PATH.as_bytes())).to_le_bytes());
-    check_value::<BaseFile>(&file) | check_value::<HeadFile>(&file) | check_value::<LogFile>(&file)
+    check_value::<BaseFile>(&file)
+        | check_value::<HeadFile>(&file)
+        | check_value::<LogFile>(&file)
+        | check_value::<ParityFile>(&file)
 }
 
 pub(crate) fn create_file_seeds() -> Vec<Vec<u8>> {
     let base = ((7_u64, 1_000_u64, "5c1f"), "manifest", vec![1_u128, u128::MAX]);
-    [postcard::to_stdvec(&base), postcard::to_stdvec(&vec!["first", "second"])].map(Result::unwrap).into()
+    [
+        postcard::to_stdvec(&base),
+        postcard::to_stdvec(&vec!["first", "second"]),
+        postcard::to_stdvec(&(vec![("name", 6_u64)], "parity")),
+    ]
+    .map(Result::unwrap)
+    .into()
 }

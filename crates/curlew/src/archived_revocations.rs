@@ -1,11 +1,11 @@
 //! Collects every revocation that an archive holds, so that a restore of an earlier point revives no token.
 
-use curlew_archive::{LogFile, Store, Timeline, list_timelines};
+use curlew_archive::{Store, Timeline, list_timelines};
 use curlew_state::{Batch, REVOCATIONS_TREE, RevocationTimes};
 use curlew_types::Seq;
 use futures_util::{StreamExt, stream};
 
-use crate::backup_source::find_base_entry;
+use crate::backup_source::{find_base_entry, read_log_file};
 use crate::output::print_notice;
 use crate::progress::create_spinner;
 
@@ -37,9 +37,8 @@ async fn add_timeline(
     let mut reached_seq = base.map(|(base, _)| base.seq);
     let mut logs = timeline.name.list_log_files(archive, reached_seq.unwrap_or(Seq(0)).next()).await?;
     logs.sort_by_key(|(log, _)| log.first_seq);
-    let reads = stream::iter(logs).map(async |(log, _)| {
-        (log, archive.read_file::<LogFile>(&timeline.name.format_log_path(&log)).await)
-    });
+    let reads =
+        stream::iter(logs).map(async |(log, _)| (log, read_log_file(archive, timeline.name, log).await));
     let (mut reads, mut is_complete) = (reads.buffered(PARALLEL_READ_COUNT), true);
     while let Some((log, file)) = reads.next().await {
         is_complete &= reached_seq.is_some_and(|seq| log.first_seq <= seq.next());

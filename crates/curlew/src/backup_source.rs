@@ -74,6 +74,17 @@ pub async fn read_timelines(archive: &Store) -> anyhow::Result<Vec<Timeline>> {
     Ok(timelines)
 }
 
+/// Reads the log file `name`, and warns if it had to be rebuilt.
+pub async fn read_log_file(
+    archive: &Store,
+    timeline: TimelineName,
+    name: LogName,
+) -> Result<LogFile, ArchiveError> {
+    let (file, damage) = timeline.read_log_file(archive, name).await?;
+    damage.inspect(|error| print_notice(format_args!("warning: {error}; it is rebuilt from its parity")));
+    Ok(file)
+}
+
 /// Returns the first result of `decode` for the entries of `tree`, given each one's key and value.
 pub fn find_tree_entry<T>(
     checkpoint: &Checkpoint,
@@ -242,8 +253,9 @@ impl ArchivedLog {
         let reads = stream::iter(&self.files).map(|&name| {
             let (archive, path, until) =
                 (self.archive.clone(), self.plan.timeline.format_log_path(&name), self.plan.until);
+            let timeline = self.plan.timeline;
             tokio::spawn(async move {
-                let selection = select_batches(archive.read_file(&path).await?, name, until);
+                let selection = select_batches(read_log_file(&archive, timeline, name).await?, name, until);
                 anyhow::Ok((selection.with_context(|| format!("cannot read {path}"))?, path))
             })
         });

@@ -1,11 +1,11 @@
 //! Refuses a sequence number that a later timeline's cluster has given, or will give, to another record.
 
 use anyhow::{Context, ensure};
-use curlew_archive::{LogFile, Point, RestorePlan, Store, Timeline};
+use curlew_archive::{Point, RestorePlan, Store, Timeline};
 use curlew_state::{Batch, METADATA_TREE, decode_ended_branches};
 use curlew_types::{Branch, Cursor, Seq};
 
-use crate::backup_source::find_base_entry;
+use crate::backup_source::{find_base_entry, read_log_file};
 
 /// Fails if the point of `plan` is a record that the history of a later one of `timelines` lacks. That timeline need not
 /// cover the number: its cluster may have written the record before its first base, or after its end.
@@ -36,7 +36,7 @@ async fn read_branch(archive: &Store, plan: &RestorePlan, seq: Seq) -> anyhow::R
     let base = &plan.bases[0];
     let Some(log) = plan.list_log_files(archive, base).await?.pop() else { return Ok(base.branch) };
     let path = plan.timeline.format_log_path(&log);
-    for entry in archive.read_file::<LogFile>(&path).await?.entries {
+    for entry in read_log_file(archive, plan.timeline, log).await?.entries {
         let bytes = Batch::decompress(&entry)?;
         let batch = Batch::decode(&bytes)?;
         if batch.records.iter().any(|record| record.seq == seq) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use curlew_archive::{HeadFile, LogFile, LogName, Store, TimelineName};
+use curlew_archive::{HeadFile, LogFile, LogName, ParityGroup, Store, TimelineName};
 use curlew_protocol::admin::{AdminRequest, ArchiveRequest};
 use curlew_types::Seq;
 use serde::de::IgnoredAny;
@@ -25,6 +25,9 @@ const BUSY_HEAD_INTERVAL: Duration = Duration::from_millis(750);
 /// How long a record may take from getting its time to reaching the log of the node that is read.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(250);
 const MAX_STOP_DELAY: Duration = Duration::from_secs(1);
+/// A parity is written after this many log files, or this long after the first of them.
+const MAX_GROUP_FILE_COUNT: usize = 16;
+const MAX_GROUP_AGE: Duration = Duration::from_secs(60);
 const HOLD_INTERVAL: Duration = Duration::from_secs(2);
 /// The pages, of up to 8 MiB each, that wait for the store and then share one file.
 const MAX_WAITING_PAGES: usize = 6;
@@ -175,6 +178,7 @@ impl<'a> LogCopier<'a> {
     /// Files are written one after the other, so a timeline never has a hole, even for a moment.
     async fn write_pages(&self, mut receiver: mpsc::Receiver<Page>) -> anyhow::Result<()> {
         let (mut pages, mut next_head_at) = (Vec::new(), Instant::now());
+        let (mut group, mut group_started_at) = (ParityGroup::default(), Instant::now());
         while receiver.recv_many(&mut pages, MAX_WAITING_PAGES).await > 0 {
             let (&Page { end, last_time_ms, .. }, previous) = (&pages[pages.len() - 1], self.get_progress());
             let file = LogFile { entries: pages.drain(..).flat_map(|page| page.entries).collect() };
@@ -187,6 +191,10 @@ impl<'a> LogCopier<'a> {
                     branch: end.branch,
                 };
                 self.write_file(&self.timeline.format_log_path(&name), &file).await?;
+                if group.count_files() == 0 {
+                    group_started_at = Instant::now();
+                }
+                group.add_file(self.timeline, name, &file);
             }
             self.progress
                 .send_replace(LogProgress { end, written_bytes: previous.written_bytes + size_bytes });
@@ -194,8 +202,19 @@ impl<'a> LogCopier<'a> {
                 next_head_at = Instant::now() + BUSY_HEAD_INTERVAL;
                 self.write_file(&self.timeline.format_head_path(), &end).await?;
             }
+            if group.count_files() >= MAX_GROUP_FILE_COUNT || group_started_at.elapsed() >= MAX_GROUP_AGE {
+                self.write_parity(&mut group).await?;
+            }
         }
-        self.write_file(&self.timeline.format_head_path(), &self.get_progress().end).await
+        self.write_file(&self.timeline.format_head_path(), &self.get_progress().end).await?;
+        self.write_parity(&mut group).await
+    }
+
+    async fn write_parity(&self, group: &mut ParityGroup) -> anyhow::Result<()> {
+        match group.take_file(self.timeline) {
+            Some((path, file)) => self.write_file(&path, &file).await,
+            None => Ok(()),
+        }
     }
 
     async fn write_file(&self, path: &str, value: &impl serde::Serialize) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use curlew_archive::{ArchiveError, ArchivePosition, BaseName, Defect, Scrubber, Store};
+use curlew_archive::{ArchiveError, ArchivePosition, BaseName, Defect, LogRecords, Scrubber, Store};
 use tokio::sync::Notify;
 
 use super::log_copier::LogCopier;
@@ -66,6 +66,18 @@ impl<'a> Scrubs<'a> {
         }
     }
 
+    /// Writes the file of `records` again from its parity, and returns whether that has succeeded.
+    async fn rebuild_records(&self, LogRecords { timeline, previous_seq, last_seq, .. }: LogRecords) -> bool {
+        let (store, mut reached_seq) = (self.scrubber.store, previous_seq);
+        while reached_seq < last_seq
+            && let Some((name, file)) = timeline.rebuild_log_file(store, reached_seq.next()).await
+            && store.write_file(&timeline.format_log_path(&name), &file).await.is_ok()
+        {
+            reached_seq = name.last_seq;
+        }
+        reached_seq >= last_seq
+    }
+
     async fn handle_defect(&self, Defect { position, records, error }: Defect) {
         if position < self.first_kept.get() {
             return;
@@ -74,6 +86,7 @@ impl<'a> Scrubs<'a> {
             None => "the points after that base need an earlier one".into(),
             Some(records) => match copy_records(self.session, self.scrubber.store, records).await {
                 Ok(_) => "its records were copied from the cluster again".into(),
+                Err(_) if self.rebuild_records(records).await => "it was rebuilt from its parity".into(),
                 Err(cause) => format!("the points from there to the next base cannot be restored: {cause:#}"),
             },
         };
