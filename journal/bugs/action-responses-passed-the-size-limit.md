@@ -47,7 +47,11 @@ The cost: while other data is past the reserve, each election admits up to 4 MiB
 
 Tests, which fail on the first fix: `a_queue_that_is_past_a_lowered_limit_and_its_reserve_drains` and `origins_that_hang_leave_reserved_responses_to_another`. `data_past_the_reserve_leaves_a_credit_that_stored_responses_use_up` checks the bound.
 
-## Open
+## What that left
 
-- A new leader cannot tell rows from responses in the reserve's last MiB, and starts no action there. A credit would let each election pass the bound. Test: `a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_the_reserve`.
-- As in 0.4.0, queueing a due occurrence adds a few bytes, so none is queued past the limit, even if it would free data. Test: `a_due_action_starts_while_the_data_is_past_its_limit`.
+| It showed as | Cause | Fix |
+|---|---|---|
+| A new leader started no action if rows ended in the reserve's last MiB. | It could not tell rows from responses, and a credit would have let each election pass the bound. | At cluster version 2, the state counts the responses that were stored past the limit, until a claim finds the data within it. In that last MiB, a new leader's credit is what they leave of 4 MiB. |
+| As in 0.4.0, no due occurrence or retry was queued past the limit, even if it would free data. | Queueing adds a few bytes. | Those bytes pass the limit, once for each stored task. A recurring action still waits, because each of its claims adds a copy. |
+
+Tests: `a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_the_reserve`, `a_new_leader_gets_no_credit_that_stored_responses_have_used` and `a_due_action_starts_while_the_data_is_past_its_limit`.

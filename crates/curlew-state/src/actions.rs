@@ -25,6 +25,11 @@ use crate::{Recurrence, Task, TaskKey, Version, pauses};
 /// The `run_at_ms` of a *parked* task, which waits for the leader and not for a time. No due time is this late.
 pub(crate) const PARKED_RUN_AT_MS: u64 = 1 << 53;
 
+/// In `ActionValues`, the salt of the seeds that tasks get only when they fall due.
+pub(crate) const SALT_KEY: &[u8] = b"s";
+/// In `ActionValues`, the size of the outcomes that were stored past the size limit, since a claim found the data within it.
+pub(crate) const EXCESS_BYTES_KEY: &[u8] = b"e";
+
 /// An action that the application can still cancel.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScheduledAction {
@@ -70,7 +75,7 @@ impl ScheduledAction {
     }
 }
 
-fn hash_value(value: &impl Serialize) -> [u8; 16] {
+pub(crate) fn hash_value(value: &impl Serialize) -> [u8; 16] {
     *blake3::hash(&encode_value(value)).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -120,6 +125,11 @@ impl ClaimedAction {
         };
         Verdict::Final(ActionResponse { status, headers, body, error, is_uncertain: self.is_uncertain })
     }
+}
+
+/// Returns the value of [`EXCESS_BYTES_KEY`].
+pub(crate) fn read_excess_bytes(store: &impl ReadStore) -> u64 {
+    store.get(BuiltinTable::ActionValues.get_tree(), EXCESS_BYTES_KEY).map_or(0, decode_value)
 }
 
 fn describe_status(status: u16) -> String {

@@ -20,6 +20,8 @@ pub enum BuiltinTable {
     RateWindows = 59,
     /// The end of a window, followed by its key.
     RateWindowsByEnd = 60,
+    /// The values that all actions share, by the keys of `crate::actions`. It needs cluster version 2.
+    ActionValues = 61,
 }
 
 impl BuiltinTable {
@@ -29,7 +31,7 @@ impl BuiltinTable {
 
     /// Returns whether `tree` is that of a built-in table.
     pub(crate) fn has_tree(tree: TreeId) -> bool {
-        (Self::ActionQueue.get_tree()..=Self::RateWindowsByEnd.get_tree()).contains(&tree)
+        (Self::ActionQueue.get_tree()..=Self::ActionValues.get_tree()).contains(&tree)
     }
 
     /// Puts `value` at `key`, or deletes the entry.

@@ -5,12 +5,12 @@
 //! attempts outlast its leadership, and it gets no ticks while the application declares no integration.
 
 mod action_queue;
+#[cfg(test)]
+mod action_tests;
 mod actions;
 mod calls;
 mod feed;
 mod handover;
-#[cfg(test)]
-mod known_issues;
 mod presence;
 #[cfg(test)]
 mod presence_tests;

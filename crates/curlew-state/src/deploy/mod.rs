@@ -14,8 +14,8 @@ use std::sync::Arc;
 use curlew_btree::{Direction, KeyRange};
 use curlew_types::limits::MAX_CATALOG_BYTES;
 use curlew_types::{
-    CallError, Catalog, DEPLOY_EVENT, DeployPlan, IndexSchema, Manifest, Payload, Seq, SystemCode,
-    TableSchema, check_repeated_renames, plan_deploy,
+    CallError, Catalog, ClusterVersion, DEPLOY_EVENT, DeployPlan, IndexSchema, Manifest, Payload, Seq,
+    SystemCode, TableSchema, check_repeated_renames, plan_deploy,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -27,7 +27,9 @@ pub(crate) use self::staged::{BackfillPace, StagedDeploy};
 pub use self::staged::{DeployAdvance, DeployStep};
 use self::task_backfill::{install_staged_tasks, remove_staged_tasks};
 use self::tasks::{list_changed_ids, migrate_tasks};
+use crate::actions::{SALT_KEY, hash_value};
 use crate::batch::ApplyRules;
+use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::{check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks};
 use crate::rows::{delete_serial, get_index_tree, get_table_tree, initialize_serial};
@@ -178,6 +180,14 @@ impl Overlay {
             list_rollback_pause_effects(&self.store, (current, catalog), list_retained_catalogs(store))
         {
             self.effects.push(&effect);
+        }
+        if self.get_cluster_version() >= ClusterVersion::SECOND
+            && catalog.tasks().any(|task| catalog.get_action(task.id).is_some())
+            && self.store.get(BuiltinTable::ActionValues.get_tree(), SALT_KEY).is_none()
+        {
+            // The epoch is random.
+            let (table, salt) = (BuiltinTable::ActionValues, hash_value(&(self.base().epoch().0, time_ms)));
+            self.effects.push(&Effect::WriteBuiltinEntry { table, key: SALT_KEY, value: Some(&salt) });
         }
         let serial_effects = list_serial_effects(store, (current, catalog));
         for effect in serial_effects.into_iter().chain(self.list_cron_effects(time_ms, catalog)) {

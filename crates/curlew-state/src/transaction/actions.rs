@@ -7,10 +7,12 @@ use curlew_types::{CallError, ClusterVersion, Payload, SystemCode, TaskId};
 use super::tasks::record_task_write;
 use super::{Resource, Transaction};
 use crate::actions::{
-    ClaimedAction, PARKED_RUN_AT_MS, ScheduledAction, Verdict, build_queue_key, read_queued_action,
+    ClaimedAction, EXCESS_BYTES_KEY, PARKED_RUN_AT_MS, SALT_KEY, ScheduledAction, Verdict, build_queue_key,
+    read_excess_bytes, read_queued_action,
 };
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value};
+use crate::response_budget::count_stored_bytes;
 use crate::size_limit::count_entry_bytes;
 use crate::store::ReadStore;
 use crate::tasks::read_task;
@@ -65,10 +67,18 @@ pub(super) fn create_action_recurrence(
 
 /// Parks the due `task` of an action at `time_ms`, and adds it to the action's queue.
 pub(super) fn queue_occurrence(overlay: &mut Overlay, key: &TaskKey, mut task: Task, time_ms: u64) {
-    // A deploy schedules the task of a declaration with `cron` without a seed.
+    // A deploy schedules the task of a declaration with `cron` without a seed, and can turn a task into an action.
     if !matches!(task.recurrence, Recurrence::Action(_) | Recurrence::ClaimedAction(_)) {
-        overlay.store.track_time_read();
-        task.recurrence = create_action_recurrence(overlay, &task.recurrence, time_ms, 0);
+        task.recurrence = match overlay.store.get(BuiltinTable::ActionValues.get_tree(), SALT_KEY) {
+            // A restored copy has the same values.
+            Some(salt) => {
+                ScheduledAction::create_recurrence(&task.recurrence, &(salt, key, task.handler, task.due_ms))
+            }
+            None => {
+                overlay.store.track_time_read();
+                create_action_recurrence(overlay, &task.recurrence, time_ms, 0)
+            }
+        };
     }
     let (growth_bytes, is_recurring) = (
         overlay.growth_bytes,
@@ -133,7 +143,10 @@ impl Transaction<'_> {
     /// Claims an attempt at each occurrence of `claims` that is still queued, unless its action is paused or the
     /// record has become large.
     pub fn claim_attempts(&mut self, claims: ClaimArguments) -> Result<(), CallError> {
-        let mut copied_bytes = 0;
+        let (mut copied_bytes, overlay) = (0, self.source.get_overlay()?);
+        if read_excess_bytes(&overlay.store) > 0 && overlay.has_capacity_for_growth(1) {
+            record_entry_write(overlay, BuiltinTable::ActionValues, EXCESS_BYTES_KEY, None);
+        }
         for (queue_key, claim) in claims {
             if copied_bytes > MAX_COPIED_ARGUMENT_BYTES {
                 break;
@@ -187,6 +200,7 @@ impl Transaction<'_> {
         let ParkedOccurrence { key, mut task, mut action } = parked;
         let retry = self.catalog.get_task_by_id(task.handler).expect("a stored task is declared").retry;
         let overlay = self.source.get_overlay()?;
+        let stored_bytes = count_stored_bytes(&outcome);
         match action.judge_attempt(
             outcome,
             task.last_error.as_deref(),
@@ -209,6 +223,17 @@ impl Transaction<'_> {
                 return Ok(Some((inputs, response)));
             }
             Verdict::Final(response) => {
+                if overlay.get_cluster_version() >= ClusterVersion::SECOND
+                    && !overlay.has_capacity_for_growth(stored_bytes as i64)
+                {
+                    let excess_bytes = encode_value(&(read_excess_bytes(&overlay.store) + stored_bytes));
+                    record_entry_write(
+                        overlay,
+                        BuiltinTable::ActionValues,
+                        EXCESS_BYTES_KEY,
+                        Some(&excess_bytes),
+                    );
+                }
                 action.response = Some(response);
                 task = Task { run_at_ms: Some(time_ms), attempt: 1, last_error: None, ..task };
             }

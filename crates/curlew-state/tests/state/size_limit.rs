@@ -323,8 +323,7 @@ fn data_past_the_reserve_leaves_a_credit_that_stored_responses_use_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: rows in the last MiB of the reserve stop a new leader's actions")]
 fn a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_the_reserve() {
     let count = ResponseBudget::default().count_storable_responses(&create_version_past_limit(4_000_000));
-    assert!(count > 0, "known issue: rows in the last MiB of the reserve stop a new leader's actions");
+    assert!(count > 0, "rows in the last MiB of the reserve stop a new leader's actions");
 }

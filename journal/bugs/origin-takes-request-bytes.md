@@ -1,0 +1,11 @@
+# One origin's large requests stopped an action for all origins
+
+**Found by** an independent model tester of access and limits. An origin left 64 MiB of uploads unanswered, and the action sent nothing elsewhere until they timed out.
+
+**Cause.** The slots had a share for each origin, and the bytes in flight had none.
+
+**Fix.** An origin gets three quarters of the bytes that the others leave. A request's size is known only after its claim, so each unbuilt one counts as the largest so far. The first claims precede any size and can pass the share, as they could pass the whole budget before. That excess does not count against other origins.
+
+**Cost.** One origin has 48 MiB in flight instead of 64 MiB, and an action with 1 MiB requests claims at most 48 at once. About four origins that hang with large requests still use the budget up.
+
+**Test.** `an_origin_that_holds_large_requests_leaves_bytes_to_another`.
