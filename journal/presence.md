@@ -27,7 +27,7 @@ An event stream counts only once its response has begun, because its token's rev
 
 A node dropped such a subject from a restricted gateway's report, so a new leader without the login service's keys took connected subjects offline. Waiting for the keys would stall the link, and trusting the gateway would let it bring
 any subject online. So a temporary failure only keeps an online subject online, which also bounds the leader's memory, and the gateway repeats the token every 3 s. The cost is that a credential's holder can delay an `onOffline`
-without that subject's token.
+without that subject's token, by up to [an hour](bugs/unverified-report-kept-subject-online.md).
 
 ## Measurement
 

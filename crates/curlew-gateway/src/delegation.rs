@@ -194,14 +194,16 @@ fn restore_auth_within(
         tokens.get_activation_delay(&identity, now_ms, MAX_ACTIVATION_DELAY)?;
         identity.auth
     } else {
-        let known_auth = ANONYMOUS_AUTHS.iter().find(|known| known.address_group == auth.address_group);
+        let known_auth = ANONYMOUS_AUTHS.iter().find(|known| known.address_group == *auth.get_caller());
         let known_auth = known_auth.unwrap_or(&ANONYMOUS_AUTHS[0]);
         // It grants nothing, because the leader runs an endpoint's `verify` itself.
-        if auth.is_endpoint_caller() {
+        let mut restored_auth = if auth.is_endpoint_caller() {
             Arc::new(known_auth.to_endpoint_caller())
         } else {
             Arc::clone(known_auth)
-        }
+        };
+        restored_auth.set_network(auth.get_address_group().and_then(|group| group.network));
+        restored_auth
     };
     Ok(())
 }

@@ -43,12 +43,22 @@ impl KeyFingerprint {
     }
 }
 
+fn hash_network(address: IpAddr) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(get_network(address))
+}
+
+/// Makes the outcome of a call with `auth`, if that has no token, also count for the network of `address`.
+pub(crate) fn add_network(auth: &mut Arc<Auth>, address: IpAddr) {
+    if auth.subject.is_none() {
+        auth.set_network(Some((hash_network(address) >> u32::BITS) as u16));
+    }
+}
+
 impl Identity {
     /// Returns the identity of a caller without a token at `address`.
     pub fn create_anonymous(address: IpAddr) -> Self {
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(get_network(address));
         Self {
-            auth: Arc::clone(&ANONYMOUS_AUTHS[hash as usize % ADDRESS_GROUP_COUNT]),
+            auth: Arc::clone(&ANONYMOUS_AUTHS[hash_network(address) as usize % ADDRESS_GROUP_COUNT]),
             expires_ms: None,
             key_fingerprint: None,
         }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use curlew_protocol::link::LinkRequest;
 use curlew_queue::Caller;
 use curlew_state::Version;
+use curlew_types::ClusterVersion;
 use parking_lot::{Mutex, RwLock};
 
 use crate::call::choose_share;
@@ -103,7 +104,7 @@ impl LinkReceiver {
         let (mut routes, request_count) = (Vec::new(), requests.len());
         let catalog = version.catalog();
         for request in requests {
-            let LinkRequest::Call { id, call } = request else {
+            let LinkRequest::Call { id, mut call } = request else {
                 others.push(request);
                 continue;
             };
@@ -115,6 +116,10 @@ impl LinkReceiver {
                     if mutations.is_empty() {
                         mutations.reserve_exact(request_count);
                         routes.reserve_exact(request_count);
+                    }
+                    // An untrusted gateway must not cause a record that an older node cannot read.
+                    if version.get_cluster_version() < ClusterVersion::SECOND {
+                        call.auth.set_network(None);
                     }
                     mutations.push(Mutation::from_call(call));
                     routes.push((share, address));

@@ -164,7 +164,7 @@ impl Mutation {
     pub(crate) fn as_origin(&self) -> CallOriginOf<&str> {
         CallOriginOf {
             subject: self.auth.subject.as_deref(),
-            address_group: self.auth.get_address_group_index(),
+            address_group: self.auth.get_address_group(),
             call_id: self.call_id.clone(),
             order: self.order,
             first_sent_ms: self.first_sent_ms,

@@ -4,11 +4,14 @@
 //! evicted, since a retry must find it. Instead, the more of a budget a subject holds, the earlier it is refused.
 //!
 //! The callers without a token have one share. Past it, each group of their addresses still gets an equal part of it.
+//! Past that, each network of the group gets a small part, until the subjects' share has halved five times.
 
 use std::ops::{AddAssign, Sub};
 
 use curlew_types::limits::{ADDRESS_GROUP_COUNT, MAX_SMALL_RESULT_BYTES};
-use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallError, CallId, CallResult, RESERVED_PREFIX, SystemCode};
+use curlew_types::{
+    ACKNOWLEDGE_PROCEDURE, AddressGroup, CallError, CallId, CallResult, RESERVED_PREFIX, SystemCode,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::outcomes::{get_address_group_bytes, get_subject_bytes, has_session};
@@ -18,6 +21,10 @@ use crate::{CallOriginOf, Text, Version};
 const MIN_SHARE_BYTES: u64 = 1 << 10;
 /// The share in the last eighth of a budget. It admits a subject that has one session.
 const LAST_SHARE_BYTES: u64 = 256;
+/// A network may hold a share divided by this.
+const NETWORKS_PER_SHARE: u64 = 256;
+/// Networks get nothing below the largest share divided by this, so that no number of them can shrink it much further.
+const MAX_SHARE_DIVISOR_FOR_NETWORKS: u64 = 32;
 
 /// The sizes of some outcomes by budget, or a change of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,10 +83,6 @@ impl Budget {
     }
 }
 
-fn is_within_group_share(group_bytes: i64, share_bytes: u64) -> bool {
-    (group_bytes as u64) < share_bytes / ADDRESS_GROUP_COUNT as u64
-}
-
 /// Returns whether `call` is an admin's command, or any call of the leader, which is the only admin without a subject.
 fn is_exempt_from_budgets(call: &CallOriginOf<impl Text>, is_admin: bool) -> bool {
     is_admin && (call.subject.is_none() || call.procedure.starts_with(RESERVED_PREFIX))
@@ -128,15 +131,27 @@ impl Version {
         let allowed_bytes = if is_established { share_bytes.saturating_mul(2) } else { share_bytes };
         !(held_bytes < allowed_bytes
             || (is_established && is_final_acknowledgement(call))
-            || self
-                .find_group_bytes(call)
-                .is_some_and(|bytes| is_within_group_share(bytes.small, allowed_bytes)))
+            || (self.list_address_parts(call, &budget))
+                .any(|(bytes, part_count)| (bytes.small as u64) < allowed_bytes / part_count))
     }
 
-    /// Returns the size of the outcomes of `call`'s address group, if it has one.
-    fn find_group_bytes(&self, call: &CallOriginOf<impl Text>) -> Option<OutcomeBytes> {
-        let address_group = call.address_group.filter(|_| call.subject.is_none())?;
-        Some(get_address_group_bytes(self.store(), address_group))
+    /// Returns the size of the outcomes of `call`'s address group and of its network, as far as `budget` has parts for
+    /// them, each with the number of such parts in a share.
+    fn list_address_parts(
+        &self,
+        call: &CallOriginOf<impl Text>,
+        budget: &Budget,
+    ) -> impl Iterator<Item = (OutcomeBytes, u64)> {
+        let has_network_parts =
+            budget.compute_share_bytes(false) >= budget.max_share_bytes / MAX_SHARE_DIVISOR_FOR_NETWORKS;
+        let group = call.address_group.filter(|_| call.subject.is_none());
+        let parts = [
+            (group.map(|group| AddressGroup { network: None, ..group }), ADDRESS_GROUP_COUNT as u64),
+            (group.filter(|group| has_network_parts && group.network.is_some()), NETWORKS_PER_SHARE),
+        ];
+        parts.into_iter().filter_map(|(group, part_count)| {
+            Some((get_address_group_bytes(self.store(), group?), part_count))
+        })
     }
 
     /// Fails if `result` is a call's large result, and its subject's share of those has no capacity for it.
@@ -153,12 +168,12 @@ impl Version {
         }
         let max_bytes = self.config().max_large_outcome_bytes;
         let (used_bytes, halving_bytes) = (self.large_outcome_bytes(), max_bytes / 8 * 3);
-        let share_bytes = Budget { used_bytes, max_bytes, max_share_bytes: max_bytes / 2, halving_bytes }
-            .compute_share_bytes(is_admin);
+        let budget = Budget { used_bytes, max_bytes, max_share_bytes: max_bytes / 2, halving_bytes };
+        let share_bytes = budget.compute_share_bytes(is_admin);
         let fits_share = |held_bytes: i64| held_bytes as u64 + result_bytes as u64 <= share_bytes;
         if fits_share(get_subject_bytes(self.store(), call.subject.as_deref()).large)
-            || (self.find_group_bytes(call)).is_some_and(|bytes| {
-                is_within_group_share(bytes.large, share_bytes) && fits_share(bytes.large)
+            || self.list_address_parts(call, &budget).any(|(bytes, part_count)| {
+                (bytes.large as u64) < share_bytes / part_count && fits_share(bytes.large)
             })
         {
             return Ok(());

@@ -5,8 +5,8 @@
 //! so most calls update one entry. That outcome *spills* into an entry of its own only if the client
 //! still awaits it when the next call runs.
 //!
-//! The outcome of a caller without a subject is followed by one byte, its address group, if its record has one.
-//! It counts for that group as well as for all such callers.
+//! The outcome of a caller without a subject is followed by one byte, its address group, and by two for its network,
+//! if its record has those. It counts for each of them, as well as for all such callers.
 //!
 //! Every value starts with its expiry time. From that time on, admission ignores the entry, or for an idempotency key takes
 //! it for the fingerprint that will replace it. So when an entry is actually removed affects no decision, and the
@@ -19,7 +19,7 @@ mod root_write;
 mod used_keys;
 
 use curlew_btree::{KeyRange, MAX_KEY_BYTES};
-use curlew_types::{ACKNOWLEDGE_PROCEDURE, CallId, CallResult, Seq, SessionCall, SessionId};
+use curlew_types::{ACKNOWLEDGE_PROCEDURE, AddressGroup, CallId, CallResult, Seq, SessionCall, SessionId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::accounting::{OutcomeAccounting, get_next_expiry_ms};
@@ -226,11 +226,11 @@ pub(crate) fn get_subject_bytes(store: &impl ReadStore, subject: Option<&str>) -
     store.get(SUBJECT_BYTES_TREE, &encode_value(&subject)).map(decode_value).unwrap_or_default()
 }
 
-fn build_group_key(address_group: u8) -> Value {
-    encode_value(&StoredCaller::<&str>::AddressGroup(address_group))
+fn build_group_key(address_group: AddressGroup) -> Value {
+    encode_value(&StoredCaller::<&str>::from_address_group(address_group))
 }
 
-pub(crate) fn get_address_group_bytes(store: &impl ReadStore, address_group: u8) -> OutcomeBytes {
+pub(crate) fn get_address_group_bytes(store: &impl ReadStore, address_group: AddressGroup) -> OutcomeBytes {
     store.get(SUBJECT_BYTES_TREE, &build_group_key(address_group)).map(decode_value).unwrap_or_default()
 }
 

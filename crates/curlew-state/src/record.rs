@@ -5,7 +5,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use curlew_types::{CallId, CallResult, ClusterVersion, Seq, SessionCall, TableId};
+use curlew_types::{AddressGroup, CallId, CallResult, ClusterVersion, Seq, SessionCall, TableId};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::tasks::{Task, TaskKey, TaskKeyOf};
@@ -62,8 +62,8 @@ pub enum OriginOf<S> {
 pub struct CallOriginOf<S> {
     /// The caller's subject, which scopes `call_id`.
     pub subject: Option<S>,
-    /// Without a subject, the index of the address group that the outcome counts for. A retry may come from another.
-    pub address_group: Option<u8>,
+    /// Without a subject, the address group that the outcome counts for. A retry may come from another.
+    pub address_group: Option<AddressGroup>,
     /// The call's id.
     pub call_id: CallId,
     /// A session call's relation to the session's other calls.
@@ -98,16 +98,22 @@ pub(crate) enum StoredCaller<S> {
     Anonymous,
     Subject(S),
     AddressGroup(u8),
+    Network(u8, u16),
 }
 
 impl<S> StoredCaller<S> {
     /// Returns the subject and the address group.
-    pub(crate) fn into_parts(self) -> (Option<S>, Option<u8>) {
+    pub(crate) fn into_parts(self) -> (Option<S>, Option<AddressGroup>) {
         match self {
             Self::Anonymous => (None, None),
             Self::Subject(subject) => (Some(subject), None),
-            Self::AddressGroup(index) => (None, Some(index)),
+            Self::AddressGroup(index) => (None, Some(AddressGroup { index, network: None })),
+            Self::Network(index, network) => (None, Some(AddressGroup { index, network: Some(network) })),
         }
+    }
+
+    pub(crate) fn from_address_group(AddressGroup { index, network }: AddressGroup) -> Self {
+        network.map_or(Self::AddressGroup(index), |network| Self::Network(index, network))
     }
 }
 
@@ -125,7 +131,7 @@ impl<T: Serialize> Serialize for CallOriginOf<T> {
         let Self { subject, address_group, call_id, order, first_sent_ms, procedure, fingerprint } = self;
         let caller = match (subject, address_group) {
             (Some(subject), _) => StoredCaller::Subject(subject),
-            (None, Some(index)) => StoredCaller::AddressGroup(*index),
+            (None, Some(group)) => StoredCaller::from_address_group(*group),
             (None, None) => StoredCaller::Anonymous,
         };
         (caller, call_id, order, first_sent_ms, procedure, fingerprint).serialize(serializer)

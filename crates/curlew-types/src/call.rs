@@ -1,14 +1,31 @@
 //! The parts of a procedure call: who makes it, with what, and under which id.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::ADDRESS_GROUP_COUNT;
 use crate::{CallError, Payload, READER_ROLE, Seq, SessionId};
 
 /// The role that every access rule allows.
 pub const ADMIN_ROLE: &str = "admin";
 const ADDRESS_GROUP_PREFIX: &str = "addresses ";
+/// Precedes the [`AddressGroup::network`] in a label.
+const NETWORK_SEPARATOR: char = '/';
+
+/// The label of each address group, without a network.
+static GROUP_LABELS: LazyLock<[Option<Arc<str>>; ADDRESS_GROUP_COUNT]> =
+    LazyLock::new(|| std::array::from_fn(|index| Auth::from_address_group(index).address_group));
+
+/// Where a call without a token comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AddressGroup {
+    /// The index of the group.
+    pub index: u8,
+    /// From cluster version 2 on, a hash that tells the caller's address from most others of the group. It has too few
+    /// bits to reveal that address.
+    pub network: Option<u16>,
+}
 
 /// A procedure's return value, or its error.
 pub type CallResult = Result<Payload, CallError>;
@@ -22,7 +39,8 @@ pub struct Auth {
     pub roles: Vec<String>,
     /// All of the token's claims, as an object.
     pub claims: Payload,
-    /// Without a token, the label of the group of addresses that share a node's capacity with the caller.
+    /// Without a token, the label of the group of addresses that share a node's capacity with the caller. That of
+    /// a call may also name a network.
     pub address_group: Option<Arc<str>>,
 }
 
@@ -36,14 +54,36 @@ impl Auth {
         Self { address_group: Some(format!("{ADDRESS_GROUP_PREFIX}{index}").into()), ..Self::ANONYMOUS }
     }
 
-    /// Returns the `index` that [`Self::from_address_group`] was given.
-    pub fn get_address_group_index(&self) -> Option<u8> {
-        self.address_group.as_deref()?.strip_prefix(ADDRESS_GROUP_PREFIX)?.parse().ok()
+    /// Returns the `index` that [`Self::from_address_group`] was given, and the `network` of [`Self::set_network`].
+    pub fn get_address_group(&self) -> Option<AddressGroup> {
+        let mut numbers =
+            self.address_group.as_deref()?.strip_prefix(ADDRESS_GROUP_PREFIX)?.split(NETWORK_SEPARATOR);
+        let index = numbers.next()?.parse().ok()?;
+        Some(AddressGroup { index, network: numbers.next().and_then(|network| network.parse().ok()) })
     }
 
-    /// Returns the name under which the caller gets its share of a node's capacity.
+    /// Sets the [`AddressGroup::network`] of this identity, if it has an address group.
+    pub fn set_network(self: &mut Arc<Self>, network: Option<u16>) {
+        if let Some(AddressGroup { index, .. }) =
+            self.get_address_group().filter(|group| group.network != network)
+        {
+            Arc::make_mut(self).address_group = match network {
+                Some(network) => {
+                    Some(format!("{ADDRESS_GROUP_PREFIX}{index}{NETWORK_SEPARATOR}{network}").into())
+                }
+                None => Self::from_address_group(index.into()).address_group,
+            };
+        }
+    }
+
+    /// Returns the name under which the caller gets its share of a node's capacity. A group's networks have one name.
     pub fn get_caller(&self) -> &Option<Arc<str>> {
-        if self.subject.is_some() { &self.subject } else { &self.address_group }
+        if self.subject.is_some() {
+            return &self.subject;
+        }
+        let group_label =
+            self.get_address_group().and_then(|group| GROUP_LABELS.get(usize::from(group.index)));
+        group_label.unwrap_or(&self.address_group)
     }
 
     /// Returns the Unix time at which the token was issued: its `iat_ms`, or else its `iat`, or else 0.

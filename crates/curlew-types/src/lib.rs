@@ -21,7 +21,9 @@ mod shapes;
 mod table;
 
 pub use branch::Branch;
-pub use call::{ADMIN_ROLE, Arguments, Auth, CallId, CallResult, Dialect, Revocation, SessionCall};
+pub use call::{
+    ADMIN_ROLE, AddressGroup, Arguments, Auth, CallId, CallResult, Dialect, Revocation, SessionCall,
+};
 pub use cluster_version::{ClusterVersion, HAS_TEST_VERSION, Release, UnsupportedVersion, VersionRange};
 pub use ended_branches::EndedBranches;
 pub use error::{CallError, ErrorOutcome, ErrorSource, SystemCode};

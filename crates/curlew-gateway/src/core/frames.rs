@@ -19,6 +19,7 @@ use super::shard::ShardState;
 use super::watches::WatchedQuery;
 use super::{admission, closing, deadlines, heartbeats, operations, outbox, replies, watch_frames};
 use crate::rate_limits::{Caller, RequestClass};
+use crate::token::add_network;
 use crate::token::create_expiry_error;
 use crate::validation::{
     create_malformed_error, validate_procedure_name, validate_rooms, validate_session_call,
@@ -328,6 +329,9 @@ fn forward_call(
 ) {
     let auth = Arc::clone(&shard.connections[id].identity.auth);
     let mut call = Call { auth, name, arguments, mode, refusal: None };
+    if !matches!(call.mode, CallMode::Query { .. }) {
+        add_network(&mut call.auth, shard.connections[id].address);
+    }
     if let Err(error) = validate_procedure_name(&call.name) {
         if matches!(call.mode, CallMode::Query { .. }) {
             return outbox::send_reply(shard, id, frame_id, Err(error), None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest, RequestId};
 use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
-use curlew_types::{CallError, CallResult, Cursor, Epoch, ErrorOutcome, SystemCode};
+use curlew_types::{CallError, CallResult, ClusterVersion, Cursor, Epoch, ErrorOutcome, SystemCode};
 use rand::Rng;
 
 use super::calls::{Answer, CallSource, HttpCallOptions};
@@ -64,10 +64,14 @@ pub(super) fn update_routes(shard: &mut ShardState) {
 /// Returns the next batch of calls for one link.
 pub(super) fn take_call_batch(shard: &mut ShardState) -> Option<Output> {
     let (link, mut requests) = shard.calls.take_batch(shard.now)?;
+    let status = shard.upstream.get_active_status();
+    let has_networks = status.is_some_and(|status| status.cluster_version >= ClusterVersion::SECOND);
     for request in &mut requests {
-        if let LinkRequest::Call { call: Call { mode: CallMode::Any { epoch, sent_ms, .. }, .. }, .. } =
-            request
-        {
+        let LinkRequest::Call { call, .. } = request else { continue };
+        if !has_networks {
+            call.auth.set_network(None);
+        }
+        if let CallMode::Any { epoch, sent_ms, .. } = &mut call.mode {
             // A change of the epoch fails every pending call, so all attempts of a call carry the same one.
             *epoch = shard.stream.get_frontier().map_or(Epoch::default(), |frontier| frontier.epoch);
             *sent_ms = shard.upstream.get_reported_time_ms();

@@ -42,7 +42,9 @@ use crate::input_pool::InputPool;
 use crate::query_string::EventStreamQuery;
 use crate::rate_limits::{Caller, RateLimits, RequestClass, add_retry_hint};
 use crate::response::{create_call_response, create_error_response, create_json_response, encode_head};
-use crate::token::{Identity, create_invalid_token_error, read_unix_time_ms, report_unchecked_expiry};
+use crate::token::{
+    Identity, add_network, create_invalid_token_error, read_unix_time_ms, report_unchecked_expiry,
+};
 use crate::validation::{
     create_malformed_error, validate_idempotency_key, validate_procedure_name, validate_rooms,
 };
@@ -129,11 +131,12 @@ impl Router {
     /// Passes `call` to the client's shard, and awaits its outcome.
     async fn forward_call(
         &self,
-        call: Call,
+        mut call: Call,
         options: HttpCallOptions,
         client: Client,
         input_age: &Arc<InputAge>,
     ) -> (CallResult, Option<Cursor>) {
+        add_network(&mut call.auth, client.address);
         let (pool, caller) = (self.response_pool.clone(), Caller::identify(&call.auth, client.address));
         let create_message = |sender| {
             let responder = CallResponder { sender, pool, caller };

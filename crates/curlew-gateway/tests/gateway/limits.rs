@@ -3,18 +3,24 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use curlew_gateway::RateLimits;
+use curlew_gateway::delegation::check_request;
 use curlew_gateway::token::Identity;
+use curlew_gateway::{RateLimits, Topology};
+use curlew_protocol::link::LinkRequest;
 use curlew_types::limits::{
     ADDRESS_GROUP_COUNT, MAX_NESTING_DEPTH, MAX_REQUEST_BYTES, MAX_REQUESTS_PER_CONNECTION,
     MAX_ROOMS_PER_CONNECTION,
 };
+use curlew_types::{AddressGroup, Auth, ClusterVersion};
 use serde_json::{Value, json};
 use socket2::{Domain, Socket, Type};
 
 use crate::loopback::{HttpResponse, TIMEOUT, TestGateway, TestSocket, create_token, wait_until};
+use crate::model::create_config;
+use crate::simulation::Simulation;
 
 #[test]
 fn only_a_response_that_precedes_the_end_of_the_body_announces_a_close() {
@@ -169,6 +175,29 @@ fn slow_uploads_of_one_caller_leave_the_body_pool_to_the_others() {
     assert_eq!(response.status, 200);
     drop(uploads);
     wait_until(|| gateway.send_request("POST /v1/call/emit", &[], body.as_bytes()).status == 200);
+}
+
+#[test]
+fn a_mutation_without_a_token_names_its_network_from_the_second_cluster_version_on() {
+    for (version, has_network) in [(ClusterVersion::FIRST, false), (ClusterVersion::SECOND, true)] {
+        let mut simulation = Simulation::new(create_config(Topology::Embedded), 1);
+        simulation.cluster.cluster_version = version;
+        simulation.run_for_ms(300);
+        let index = simulation.add_client(None);
+        simulation.call_emit(index, "a");
+        simulation.run_for_ms(300);
+        let mut auth = simulation.cluster.last_call.take().unwrap().auth;
+        let AddressGroup { index, network } = auth.get_address_group().unwrap();
+        let group_auth = Auth::from_address_group(index.into());
+        assert_eq!((network.is_some(), auth.get_caller()), (has_network, group_auth.get_caller()));
+
+        let mut request = LinkRequest::CheckRevocation { id: 1, auth: Arc::clone(&auth) };
+        let expected_request = request.clone();
+        check_request(&create_config(Topology::Embedded).tokens, &mut request, 0).unwrap();
+        assert_eq!(request, expected_request);
+        auth.set_network(None);
+        assert_eq!(*auth, group_auth);
+    }
 }
 
 #[test]

@@ -18,8 +18,8 @@ use curlew_protocol::link::{
 };
 use curlew_protocol::presence::PresenceChange;
 use curlew_types::{
-    Auth, CallError, CallId, CallResult, ClusterSecret, Cursor, Epoch, Event, Gap, GapReason, GapRooms,
-    Payload, Position, Revocation, RoomAddress, Seq, SystemCode,
+    Auth, CallError, CallId, CallResult, ClusterSecret, ClusterVersion, Cursor, Epoch, Event, Gap, GapReason,
+    GapRooms, Payload, Position, Revocation, RoomAddress, Seq, SystemCode,
 };
 use serde_json::{Value, json};
 
@@ -87,6 +87,8 @@ pub struct Cluster {
     pub presence_changes: Vec<PresenceChange>,
     /// That of the last report.
     pub presence_backlog_ms: u64,
+    pub cluster_version: ClusterVersion,
+    pub last_call: Option<Call>,
     pub epoch: Epoch,
     /// The cluster time, which the model's driver advances.
     pub time_ms: u64,
@@ -119,6 +121,8 @@ impl Cluster {
             history_page_count: 0,
             presence_changes: Vec::new(),
             presence_backlog_ms: 0,
+            cluster_version: ClusterVersion::default(),
+            last_call: None,
             is_banned: false,
             continued_check: None,
             refuses_expired_calls: false,
@@ -245,7 +249,7 @@ impl Cluster {
             members: (0..CLUSTER_SIZE).map(create_member).collect(),
         };
         LinkStatus {
-            cluster_version: Default::default(),
+            cluster_version: self.cluster_version,
             unavailable: self.nodes[node].unavailable,
             cluster_id: Some(1),
             lineage: curlew_types::Lineage {
@@ -376,28 +380,11 @@ impl NodeLink {
                 self.waiting.push((request, get_required_seq(&after)));
             }
             LinkRequest::Authorize { after, .. } => self.waiting.push((request, get_required_seq(&after))),
-            LinkRequest::Call { id, ref call } => match &call.mode {
-                CallMode::Any { sent_ms: 0, .. } if cluster.refuses_expired_calls => {
-                    let result = Err(CallError::system(SystemCode::CallExpired, "the call is too old"));
-                    self.responses.push(LinkResponse::Reply {
-                        id,
-                        result,
-                        cursor: None,
-                        queue_delay_us: 0,
-                        stage_times: None,
-                    });
-                }
-                CallMode::Session { call_id, .. } | CallMode::Any { call_id, .. }
-                    if &*call.name != "readSeq" =>
-                {
-                    assert!(!matches!(call.mode, CallMode::Any { sent_ms: ..1_000, .. }), "no cluster time");
-                    if cluster.get_role(self.node) != Role::Leader {
-                        return self.responses.push(LinkResponse::Redirect { id, may_have_run: false });
-                    }
-                    if cluster.nodes[self.node].is_overloaded {
-                        let result =
-                            Err(CallError::system(SystemCode::Overloaded, "the node refuses the call"));
-                        return self.responses.push(LinkResponse::Reply {
+            LinkRequest::Call { id, ref call } => {
+                match &cluster.last_call.insert(call.clone()).mode.clone() {
+                    CallMode::Any { sent_ms: 0, .. } if cluster.refuses_expired_calls => {
+                        let result = Err(CallError::system(SystemCode::CallExpired, "the call is too old"));
+                        self.responses.push(LinkResponse::Reply {
                             id,
                             result,
                             cursor: None,
@@ -405,11 +392,33 @@ impl NodeLink {
                             stage_times: None,
                         });
                     }
-                    let (_, cursor) = cluster.run_mutation(call_id, call);
-                    self.waiting.push((request, cursor.position.seq));
+                    CallMode::Session { call_id, .. } | CallMode::Any { call_id, .. }
+                        if &*call.name != "readSeq" =>
+                    {
+                        assert!(
+                            !matches!(call.mode, CallMode::Any { sent_ms: ..1_000, .. }),
+                            "no cluster time"
+                        );
+                        if cluster.get_role(self.node) != Role::Leader {
+                            return self.responses.push(LinkResponse::Redirect { id, may_have_run: false });
+                        }
+                        if cluster.nodes[self.node].is_overloaded {
+                            let result =
+                                Err(CallError::system(SystemCode::Overloaded, "the node refuses the call"));
+                            return self.responses.push(LinkResponse::Reply {
+                                id,
+                                result,
+                                cursor: None,
+                                queue_delay_us: 0,
+                                stage_times: None,
+                            });
+                        }
+                        let (_, cursor) = cluster.run_mutation(call_id, call);
+                        self.waiting.push((request, cursor.position.seq));
+                    }
+                    _ => self.waiting.push((request, cluster.get_last_seq())),
                 }
-                _ => self.waiting.push((request, cluster.get_last_seq())),
-            },
+            }
         }
     }
 

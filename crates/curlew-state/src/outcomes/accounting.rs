@@ -1,6 +1,7 @@
 //! Stores outcomes in the committed trees, counts their size, and removes them.
 
 use curlew_btree::{Change, Direction, Forest, KeyRange};
+use curlew_types::AddressGroup;
 use curlew_types::limits::{MAX_REQUESTS_PER_CONNECTION, MAX_SMALL_RESULT_BYTES};
 use serde::Deserialize;
 
@@ -28,17 +29,24 @@ const MIN_SESSION_BYTES: usize = 192;
 #[derive(Default)]
 struct SizeChange {
     bytes: OutcomeBytes,
-    /// The part of `bytes` for each address group.
-    group_bytes: Vec<(u8, OutcomeBytes)>,
+    /// The part of `bytes` for each address group, and for each network.
+    group_bytes: Vec<(AddressGroup, OutcomeBytes)>,
 }
 
 /// What an entry counts for, and its address group.
-type EntrySize = (OutcomeBytes, Option<u8>);
+type EntrySize = (OutcomeBytes, Option<AddressGroup>);
 
 impl SizeChange {
     fn add_entry(&mut self, (bytes, address_group): EntrySize) {
         self.bytes += bytes;
         let Some(address_group) = address_group else { return };
+        self.add_group_bytes(address_group, bytes);
+        if address_group.network.is_some() {
+            self.add_group_bytes(AddressGroup { network: None, ..address_group }, bytes);
+        }
+    }
+
+    fn add_group_bytes(&mut self, address_group: AddressGroup, bytes: OutcomeBytes) {
         match self.group_bytes.iter_mut().find(|(group, _)| *group == address_group) {
             Some((_, group_bytes)) => *group_bytes += bytes,
             None => self.group_bytes.push((address_group, bytes)),
@@ -51,12 +59,13 @@ impl SizeChange {
 }
 
 /// Returns the address group at the end of `value`, in which a `Head` precedes the outcome.
-fn find_address_group<'a, Head: Deserialize<'a>>(key: &[u8], value: &'a [u8]) -> Option<u8> {
+fn find_address_group<'a, Head: Deserialize<'a>>(key: &[u8], value: &'a [u8]) -> Option<AddressGroup> {
     let has_subject = key[1] != 0;
     if has_subject {
         return None;
     }
-    split_value::<(Head, StoredOutcome<ResultView<'_>>)>(value).1.first().copied()
+    let (&index, rest) = split_value::<(Head, StoredOutcome<ResultView<'_>>)>(value).1.split_first()?;
+    Some(AddressGroup { index, network: rest.first_chunk().copied().map(u16::from_le_bytes) })
 }
 
 fn compute_entry_bytes(key: &[u8], value: &[u8]) -> OutcomeBytes {

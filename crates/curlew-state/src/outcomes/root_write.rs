@@ -29,7 +29,10 @@ impl CallRecord<'_> {
         append_encoded(output, &(head, record.seq));
         output.extend_from_slice(&call.fingerprint.to_le_bytes());
         output.extend_from_slice(record.result);
-        output.extend(call.address_group);
+        if let Some(group) = call.address_group {
+            output.push(group.index);
+            output.extend(group.network.into_iter().flat_map(u16::to_le_bytes));
+        }
     }
 }
 

@@ -3,7 +3,8 @@
 use curlew_state::{Admission, CallOrigin, StateConfig, Version};
 use curlew_types::limits::{ADDRESS_GROUP_COUNT, SESSION_RETENTION_MS};
 use curlew_types::{
-    ACKNOWLEDGE_PROCEDURE, CallError, CallId, CallResult, Payload, SessionCall, SessionId, SystemCode,
+    ACKNOWLEDGE_PROCEDURE, AddressGroup, CallError, CallId, CallResult, Payload, SessionCall, SessionId,
+    SystemCode,
 };
 
 use crate::fixture::*;
@@ -23,7 +24,18 @@ fn create_result(size_bytes: usize) -> CallResult {
     Ok(Payload::from_value(&"x".repeat(size_bytes)).unwrap())
 }
 
+fn create_group(index: u8, network: Option<u16>) -> Option<AddressGroup> {
+    Some(AddressGroup { index, network })
+}
+
 impl Fixture {
+    /// Returns whether the first call of a new session without a token commits its result.
+    fn run_anonymous_session(&mut self, index: u8, network: Option<u16>, result_bytes: usize) -> bool {
+        let call = self.create_call_of(None, self.overlay.last_seq().0.into(), 1);
+        let call = CallOrigin { address_group: create_group(index, network), ..call };
+        self.run_call_as(&call, false, create_result(result_bytes)).is_ok()
+    }
+
     /// Returns call `number` of a session that awaits no earlier call.
     fn create_call_of(&self, subject: Option<&str>, session: u128, number: u64) -> CallOrigin {
         CallOrigin {
@@ -154,11 +166,7 @@ fn callers_without_a_token_stop_no_callback_of_the_leader() {
 fn one_address_group_stops_no_other() {
     for result_bytes in [100, 4_000] {
         let mut fixture = create_fixture();
-        let mut run_session = |address_group| {
-            let call = fixture.create_call_of(None, fixture.overlay.last_seq().0.into(), 1);
-            let call = CallOrigin { address_group: Some(address_group), ..call };
-            fixture.run_call_as(&call, false, create_result(result_bytes)).is_ok()
-        };
+        let mut run_session = |index| fixture.run_anonymous_session(index, None, result_bytes);
         while run_session(0) {}
         assert!((1..4).all(&mut run_session) && !run_session(0), "{result_bytes}");
         for address_group in 0..ADDRESS_GROUP_COUNT as u8 {
@@ -169,6 +177,36 @@ fn one_address_group_stops_no_other() {
 }
 
 #[test]
+fn one_network_stops_no_other_of_its_group_and_all_networks_stop_no_subject() {
+    for result_bytes in [100, 1_200] {
+        let mut fixture = create_fixture();
+        let mut run_session = |network| fixture.run_anonymous_session(0, Some(network), result_bytes);
+        while run_session(0) {}
+        assert!((1..20).all(&mut run_session) && !run_session(0), "{result_bytes}");
+        for network in 1..2_000 {
+            while run_session(network) {}
+        }
+        // A subject's share has halved at most six times.
+        while fixture.run_session(Some("bob"), result_bytes).is_ok() {}
+        let held_bytes = fixture.drain().get_subject_outcome_bytes(Some("bob"));
+        assert!(held_bytes + result_bytes as u64 > BUDGET_BYTES / 2 / 64, "{result_bytes}: {held_bytes}");
+    }
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: the callers behind one address have one share of the stored outcomes"
+)]
+fn a_caller_without_a_token_leaves_outcome_storage_to_others_behind_its_proxy() {
+    let mut fixture = create_fixture();
+    while fixture.run_anonymous_session(0, Some(0), 100) {}
+    assert!(
+        fixture.run_anonymous_session(0, Some(0), 100),
+        "known issue: the callers behind one address have one share of the stored outcomes"
+    );
+}
+
+#[test]
 fn a_session_that_changes_its_address_group_runs_once_and_leaves_no_count() {
     let mut fixture = create_fixture();
     let count_entries = |version: Version| version.trees().map(|(_, tree)| tree.len()).sum::<usize>();
@@ -176,7 +214,7 @@ fn a_session_that_changes_its_address_group_runs_once_and_leaves_no_count() {
     let initial_entry_count = count_entries(fixture.drain());
     for number in 1..60 {
         let call = CallOrigin {
-            address_group: [Some(0), Some(7), None][number as usize % 3],
+            address_group: [create_group(0, None), create_group(7, Some(300)), None][number as usize % 3],
             order: Some(SessionCall { previous: 0, lowest: number / 20 * 20 }),
             ..fixture.create_call_of(None, 1, number)
         };
@@ -185,7 +223,7 @@ fn a_session_that_changes_its_address_group_runs_once_and_leaves_no_count() {
             size_factor => create_result(size_factor as usize * 500),
         };
         assert_eq!(fixture.run_call_as(&call, false, result.clone()), result);
-        let retry = CallOrigin { address_group: Some(3), ..call };
+        let retry = CallOrigin { address_group: create_group(3, Some(1)), ..call };
         assert_eq!(fixture.drain().admit_call(&retry, fixture.time_ms), Admission::AlreadyExecuted);
     }
     fixture.idle_for(2 * SESSION_RETENTION_MS + 2_000);

@@ -4,7 +4,7 @@ use curlew_state::{Admission, CallOrigin, Overlay, StateConfig};
 use curlew_types::limits::{
     CALL_TIMEOUT_MS, IDEMPOTENCY_WINDOW_MS, MAX_FORWARDED_CALL_AGE_MS, SESSION_RETENTION_MS,
 };
-use curlew_types::{CallId, ClusterVersion, Epoch, SessionCall, SessionId};
+use curlew_types::{AddressGroup, CallId, ClusterVersion, Epoch, SessionCall, SessionId};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use rand::{Rng, SeedableRng};
@@ -176,7 +176,10 @@ fn pipelined_calls_get_the_same_admissions_and_entries_in_batches_of_any_size() 
             // Pairs of callers share a session id.
             let call = CallOrigin {
                 subject: (index % 2 == 0).then(|| "ann".into()),
-                address_group: (index % 2 == 1).then(|| random.random_range(0..3)),
+                address_group: (index % 2 == 1).then(|| AddressGroup {
+                    index: random.random_range(0..3),
+                    network: random.random_range(0..3u16).checked_sub(1),
+                }),
                 call_id: CallId::Session { session: SessionId(index as u128 / 2), number },
                 ..create_session_call(number, 0, lowest)
             };

@@ -385,15 +385,10 @@ fn a_caller_without_a_token_leaves_outcome_storage_to_other_addresses() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "known issue: the addresses of one group have one share of the stored outcomes")]
 fn a_caller_without_a_token_leaves_outcome_storage_to_its_own_address_group() {
     // Some of these addresses are in the flood's group.
     let statuses = send_calls_after_anonymous_flood(2..40, 10_000);
-    assert!(statuses.iter().filter(|status| **status == 200).count() > 30, "{statuses:?}");
-    assert!(
-        !statuses.contains(&507),
-        "known issue: the addresses of one group have one share of the stored outcomes"
-    );
+    assert_eq!(statuses, [200; 38]);
 }
 
 #[test]
