@@ -1,19 +1,11 @@
-# `curlew resume` after a restore ends the operator's own pause (open)
+# `curlew resume` after a restore ended the operator's own pause
 
-**Found by** an independent model tester of the operator's tools, on 0.4.0.
+**Found by** an independent model tester of the operator's tools, on 0.4.0. An action was paused because it did harm. After a restore, the `curlew resume` that the output advises started it too.
 
-## How it showed
+**Cause.** A restore wrote the same entry as `curlew pause`, and `resume` without a name ends every paused action's.
 
-An action was paused because it did harm. After a restore, the `curlew resume` that the output advises started it too.
+**Fix.** The entry's value says whether an admin, a restore or recovery, or both have set it. `resume` without a name omits those of both, and names them. Two values were not enough: resuming only a restore's pauses would change `resume` on a cluster that was never restored, and marking only the earlier pauses would mark all of them at a second restore.
 
-## Cause
+**Cost.** `recover --lost` stores the cause only at cluster version 2, because every member must apply it alike.
 
-A restore writes the same entry as `curlew pause`, and `resume` without a name ends every paused action's.
-
-## Fix
-
-None has been tried. The entry could store its cause.
-
-## Test
-
-`end_to_end::resuming_a_restored_cluster_keeps_the_pauses_from_before_its_backup` is expected to fail.
+**Tests.** `resuming_a_restored_cluster_keeps_the_pauses_from_before_its_backup` and `a_recovery_with_lost_members_pauses_actions`.

@@ -11,16 +11,37 @@ use curlew_types::{Catalog, TaskSchema};
 use crate::Effect;
 use crate::store::{PAUSES_TREE, ReadStore, Trees, WriteStore};
 
+/// The value of a pause that a restore or a recovery has set. That of an admin's pause is empty.
+const RESTORE_PAUSE: &[u8] = &[1];
+/// The value of a pause that both have set.
+const RETAINED_PAUSE: &[u8] = &[2];
+
 pub(crate) fn is_paused(store: &impl ReadStore, name: &str) -> bool {
     store.get(PAUSES_TREE, name.as_bytes()).is_some()
 }
 
 pub(crate) fn write_pause(store: &mut impl WriteStore, name: &str, is_paused: bool) {
     if is_paused {
-        store.put(PAUSES_TREE, name.as_bytes(), &[]);
+        let is_restored = store.get(PAUSES_TREE, name.as_bytes()).is_some_and(|value| !value.is_empty());
+        store.put(PAUSES_TREE, name.as_bytes(), if is_restored { RETAINED_PAUSE } else { &[] });
     } else {
         store.delete(PAUSES_TREE, name.as_bytes());
     }
+}
+
+/// Pauses the action `name` for a restore or a recovery.
+pub(crate) fn write_restore_pause(store: &mut impl WriteStore, name: &str) {
+    let value = if is_paused_by_admin(store, name) { RETAINED_PAUSE } else { RESTORE_PAUSE };
+    store.put(PAUSES_TREE, name.as_bytes(), value);
+}
+
+pub(crate) fn is_paused_by_admin(store: &impl ReadStore, name: &str) -> bool {
+    store.get(PAUSES_TREE, name.as_bytes()).is_some_and(|value| value != RESTORE_PAUSE)
+}
+
+/// Returns whether `name` is paused both by an admin and by a restore or a recovery.
+pub(crate) fn is_pause_retained(store: &impl ReadStore, name: &str) -> bool {
+    store.get(PAUSES_TREE, name.as_bytes()) == Some(RETAINED_PAUSE)
 }
 
 pub(crate) fn list_paused_names(store: &impl ReadStore) -> Vec<String> {
@@ -34,12 +55,15 @@ pub(crate) fn list_paused_names(store: &impl ReadStore) -> Vec<String> {
 
 /// Moves the pause of each task that a deploy renames to its new name.
 pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalog) {
-    let names: Vec<_> = (old.tasks().filter(|task| is_paused(trees, &task.name)))
-        .filter_map(|task| Some((&task.name, &new.get_task_by_id(task.id)?.name)))
+    let names: Vec<_> = (old.tasks())
+        .filter_map(|task| {
+            let value = trees.get(PAUSES_TREE, task.name.as_bytes())?.to_vec();
+            Some((&task.name, &new.get_task_by_id(task.id)?.name, value))
+        })
         .collect();
     // One task may take the old name of another.
-    names.iter().for_each(|(old_name, _)| write_pause(trees, old_name, false));
-    names.iter().for_each(|(_, new_name)| write_pause(trees, new_name, true));
+    names.iter().for_each(|(old_name, ..)| write_pause(trees, old_name, false));
+    names.iter().for_each(|(_, new_name, value)| trees.put(PAUSES_TREE, new_name.as_bytes(), value));
 }
 
 /// Lists the paused tasks whose code a deploy of `new` may move, each with a task of `new` that is renamed from it or

@@ -12,7 +12,7 @@ use crate::deploy::Deployment;
 use crate::history::History;
 use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
-use crate::pauses::write_pause;
+use crate::pauses::{is_paused, write_pause, write_restore_pause};
 use crate::read_set::TreeSet;
 use crate::revocations::apply_revocation;
 use crate::store::{METADATA_TREE, Trees, UndoChunk, UndoLog, WriteStore, list_changed_trees};
@@ -122,14 +122,31 @@ impl State {
 
     /// Pauses every declared task without a record, so it is only for a state that no cluster has yet.
     pub fn pause_all_tasks(&mut self) {
-        self.deployment.catalog.tasks().for_each(|task| write_pause(&mut self.trees, &task.name, true));
+        for task in self.deployment.catalog.tasks() {
+            if !is_paused(&self.trees, &task.name) {
+                write_pause(&mut self.trees, &task.name, true);
+            }
+        }
     }
 
     /// Pauses every declared action without a record, so it is only for the start of an epoch.
     pub fn pause_all_actions(&mut self) {
+        self.write_action_pauses(self.metadata.cluster_version >= ClusterVersion::SECOND);
+    }
+
+    /// Like [`Self::pause_all_actions`], for a state that no cluster has yet. No member of an earlier release repeats it.
+    pub fn pause_restored_actions(&mut self) {
+        self.write_action_pauses(true);
+    }
+
+    fn write_action_pauses(&mut self, stores_cause: bool) {
         let catalog = &self.deployment.catalog;
         for task in catalog.tasks().filter(|task| catalog.get_action(task.id).is_some()) {
-            write_pause(&mut self.trees, &task.name, true);
+            if stores_cause {
+                write_restore_pause(&mut self.trees, &task.name);
+            } else if !is_paused(&self.trees, &task.name) {
+                write_pause(&mut self.trees, &task.name, true);
+            }
         }
     }
 

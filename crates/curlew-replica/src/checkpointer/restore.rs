@@ -135,7 +135,7 @@ impl VerifiedBackup {
         self.state.skip_serial_keys(skipped_key_count);
         time_ms.inspect(|time_ms| self.state.set_restore_time(*time_ms));
         // The backup may be a staging copy of a cluster that sends the same requests.
-        self.state.pause_all_actions();
+        self.state.pause_restored_actions();
         if should_pause_tasks {
             self.state.pause_all_tasks();
         }

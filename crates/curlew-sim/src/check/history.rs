@@ -124,7 +124,7 @@ impl History {
                 if let Some((_, version)) = self.entries.last().filter(|_| entry.index.0 == 1) {
                     self.state = super::restore::load_backup(version);
                     self.state.advance_serial_keys(1);
-                    self.state.pause_all_actions();
+                    self.state.pause_restored_actions();
                 }
                 if let Some(block_count @ 1..) =
                     entry.membership.as_ref().map(|first| first.count_lossy_recoveries())

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::builtins::{TARGET_PAGE_BYTES, create_arguments_error, encode_nested_value, encode_result};
 use super::{ScanOptions, Source, Transaction};
-use crate::pauses::list_paused_names;
+use crate::pauses::{is_pause_retained, list_paused_names};
 
 /// What encloses a listed row's field: the page, its list and the row.
 const LISTED_FIELD_DEPTH: usize = 3;
@@ -104,13 +104,15 @@ impl Transaction<'_> {
         let rooms = (catalog.rooms())
             .map(|room| json!({ "addressName": room.address_name, "hasKey": room.key != RoomKey::None }));
         let actions = catalog.tasks().filter(|task| catalog.get_action(task.id).is_some());
+        let paused = list_paused_names(&self.source);
         encode_result(&json!({
             "tables": tables.collect::<Result<Vec<_>, _>>()?,
             "procedures": procedures.collect::<Result<Vec<_>, CallError>>()?,
             "rooms": Vec::from_iter(rooms),
             "tasks": Vec::from_iter(catalog.tasks().map(|task| &task.name)),
             "actions": Vec::from_iter(actions.map(|task| &task.name)),
-            "paused": list_paused_names(&self.source),
+            "paused": paused,
+            "retainedPauses": Vec::from_iter(paused.iter().filter(|name| is_pause_retained(&self.source, name))),
         }))
     }
 

@@ -5,7 +5,7 @@ use curlew_types::{CallError, CallResult, PauseArguments, RESERVED_PREFIX, Syste
 use super::Transaction;
 use super::builtins::{create_arguments_error, encode_result};
 use crate::Effect;
-use crate::pauses::{is_paused, write_pause};
+use crate::pauses::{is_paused, is_paused_by_admin, write_pause};
 
 impl Transaction<'_> {
     /// Fails with `paused` if an admin has paused the procedure `name`.
@@ -32,7 +32,7 @@ impl Transaction<'_> {
             let message = format!("the application has no query, mutation or task named \"{name:.300}\"");
             return Err(create_arguments_error(message));
         }
-        if was_paused != should_pause {
+        if was_paused != should_pause || (should_pause && !is_paused_by_admin(&self.source, &name)) {
             let overlay = self.source.get_overlay()?;
             write_pause(&mut overlay.store, &name, should_pause);
             overlay.effects.push(&Effect::SetPaused { name: &name, is_paused: should_pause });

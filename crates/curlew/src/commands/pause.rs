@@ -26,7 +26,7 @@ pub struct PauseOptions {
 
 #[derive(clap::Args)]
 pub struct ResumeOptions {
-    /// Names that `curlew pause --list` prints [default: every paused action]
+    /// Names that `curlew pause --list` prints [default: every paused action, except those that were already paused at a restore]
     #[arg(value_name = "NAME")]
     names: Vec<String>,
     #[command(flatten)]
@@ -43,28 +43,49 @@ pub async fn run_pause(options: PauseOptions) -> anyhow::Result<()> {
 
 pub async fn run_resume(options: ResumeOptions) -> anyhow::Result<()> {
     let client = options.connection.resolve()?.create_http_client()?;
-    let names = if options.names.is_empty() { fetch_paused_actions(&client).await? } else { options.names };
-    if names.is_empty() {
-        print_notice("No action is paused. To resume anything else, name it.");
-    }
+    let names = if options.names.is_empty() { choose_resumed_actions(&client).await? } else { options.names };
     change_names(&client, RESUME_PROCEDURE, names, ("resumed", "was not paused")).await
 }
 
+/// Returns the actions for `curlew resume` without a name, and reports those that it omits.
+async fn choose_resumed_actions(client: &HttpClient) -> anyhow::Result<Vec<String>> {
+    let description = fetch_description(client).await?;
+    let mut names = description.list_paused_actions();
+    if names.is_empty() {
+        print_notice("No action is paused. To resume anything else, name it.");
+    }
+    for name in names.extract_if(.., |name| description.retained_pauses.contains(name)) {
+        print_notice(format_args!(
+            "{name} stays paused, because an admin has paused it. To resume it, name it."
+        ));
+    }
+    Ok(names)
+}
+
 #[derive(Default, Deserialize)]
-#[serde(default)]
+#[serde(default, rename_all = "camelCase")]
 struct Description {
     paused: Vec<String>,
+    retained_pauses: Vec<String>,
     actions: Vec<String>,
 }
 
+impl Description {
+    fn list_paused_actions(&self) -> Vec<String> {
+        self.paused.iter().filter(|name| self.actions.contains(name)).cloned().collect()
+    }
+}
+
+async fn fetch_description(client: &HttpClient) -> anyhow::Result<Description> {
+    call_builtin(client, DESCRIBE_PROCEDURE, &json!({})).await
+}
+
 pub async fn fetch_paused_names(client: &HttpClient) -> anyhow::Result<Vec<String>> {
-    Ok(call_builtin::<Description>(client, DESCRIBE_PROCEDURE, &json!({})).await?.paused)
+    Ok(fetch_description(client).await?.paused)
 }
 
 pub async fn fetch_paused_actions(client: &HttpClient) -> anyhow::Result<Vec<String>> {
-    let Description { mut paused, actions } = call_builtin(client, DESCRIBE_PROCEDURE, &json!({})).await?;
-    paused.retain(|name| actions.contains(name));
-    Ok(paused)
+    Ok(fetch_description(client).await?.list_paused_actions())
 }
 
 /// Calls `procedure` for each of `names`, and stops at the first failure.

@@ -142,6 +142,7 @@ fn a_restored_copy_sends_nothing_until_it_is_resumed_and_then_uses_the_same_keys
 #[test]
 fn a_recovery_with_lost_members_pauses_actions() {
     let ((mut cluster, admin), origin) = (start_application(3, &[]), Origin::start());
+    run_command(&cluster, &["pause", "sendBounded"]);
     list_notes(&admin, "a");
     cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.kill().unwrap());
     let output = cluster
@@ -157,6 +158,8 @@ fn a_recovery_with_lost_members_pauses_actions() {
     run_command(&cluster, &["resume", "send"]);
     origin.take_request().respond(200, "");
     wait_for_notes(&admin, "a", 1);
+    run_command(&cluster, &["resume"]);
+    assert_eq!(run_command(&cluster, &["pause", "--list"]), "sendBounded");
 }
 
 #[test]
@@ -497,4 +500,21 @@ fn a_key_names_its_action_until_the_handler_has_committed() {
     assert_eq!(list_tasks("failed"), json!([]));
     request.respond(200, "");
     wait_until("both handlers have committed", || get_state(TASK_KEY) == "absent");
+}
+
+#[test]
+fn resuming_a_restored_cluster_keeps_the_pauses_from_before_its_backup() {
+    let (mut cluster, _) = start_application(1, &[]);
+    run_command(&cluster, &["pause", "sendBounded"]);
+    // The second backup has the pauses of the first restore.
+    for _ in 0..2 {
+        let (directory, _) = take_backup(&cluster);
+        cluster = start_uninitialized_node();
+        run_successful(&mut create_bulk_command(&cluster, "restore", directory.path()));
+    }
+    run_command(&cluster, &["pause", "sendQuickly"]);
+    assert_eq!(run_command(&cluster, &["resume"]), "resumed send\nresumed sendSerially");
+    assert_eq!(run_command(&cluster, &["resume"]), "");
+    assert_eq!(run_command(&cluster, &["pause", "--list"]), "sendBounded\nsendQuickly");
+    assert_eq!(run_command(&cluster, &["resume", "sendBounded"]), "resumed sendBounded");
 }

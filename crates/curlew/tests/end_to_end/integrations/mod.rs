@@ -3,7 +3,6 @@
 mod actions;
 mod endpoints;
 mod handovers;
-mod known_issues;
 mod orders;
 mod origin;
 mod presence;
