@@ -11,3 +11,4 @@ The old rule remains only for a stored expression that the current one never mat
 
 **Tests.** `a_cron_schedule_of_batch_format_5_follows_the_current_day_rule` replaces a test that asserted the old rule. `a_deploy_moves_a_task_of_batch_format_5_off_a_date_that_only_its_old_day_rule_matched` has the deploy,
 and `test_a_schedule_that_0_3_0_stored_runs_only_on_its_weekday_after_a_deploy` a real directory of 0.3.0.
+The tester's reproduction now finalizes the upgrade before its deploy, which otherwise waits for that. Its check is unchanged.
