@@ -79,6 +79,9 @@ def test_the_backup_leaves_lost_members_that_still_run_and_never_returns(tmp_pat
         else:
             assert run_offline(*arguments).returncode == 0
         assert export_items(target) == expected_items != {}
+        for other_target in (target, str(tmp_path / "single")):
+            assert run_offline("backup", other_target, *arguments[2:]).returncode == 0
+            assert export_items(other_target) == expected_items
 
         cluster.stop_node(0, signal.SIGKILL)
         assert run_offline(*arguments, "--timeout=4s").returncode == 1

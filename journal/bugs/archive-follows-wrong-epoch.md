@@ -27,7 +27,9 @@ model tester had the lost members remove the recovered node, or recover without 
 lost side, and `--retain` deleted the real timeline. A silent URL now prevents the move.
 
 A third tester reset one connection, so that a lost member wrote a base while the recovered node answered the check of its history. That base went
-into the recovered timeline. The check now asks the node that wrote the base, and a first base is refused if its epoch is retired.
+into the recovered timeline. The check now asks the node that wrote the base, and a first base is refused if its epoch is retired. With the lost members
+first in `--url`, a single backup also copied their side, or always failed on an archive. Every backup now starts on a URL whose epoch has retired
+another's, which costs 2 s if a URL is silent.
 
 ## Cost
 

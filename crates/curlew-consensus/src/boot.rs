@@ -61,9 +61,7 @@ impl StoredLog {
     /// Returns the limit that loads what a running node keeps in memory: the newest `memory_bytes` of the log, and
     /// whatever is not known to be committed.
     pub fn create_load_limit(checkpoint_index: LogIndex, memory_bytes: u64) -> LoadLimit {
-        let read_commit_index = |bytes: &[u8]| {
-            LogIndex(StoredState::decode(bytes).ok().flatten().map_or(0, |state| state.commit_index))
-        };
+        let read_commit_index = Self::decode_commit_index;
         LoadLimit { memory_bytes, checkpoint_index, read_commit_index, data_kind: DATA_KIND }
     }
 
@@ -83,6 +81,11 @@ impl StoredLog {
         let entries = (applied.index.0 + 1..=log.get_last_index())
             .map(|index| log.build_committed_entry(index, log.get_entry(index).clone()));
         Some((entries.collect(), LogIndex(state.commit_index).max(applied.index)))
+    }
+
+    /// Returns an entry that had committed when `state`, which are a log's state bytes, was written.
+    pub fn decode_commit_index(state: &[u8]) -> LogIndex {
+        LogIndex(StoredState::decode(state).ok().flatten().map_or(0, |state| state.commit_index))
     }
 
     /// Returns the epoch of the id that wrote `state`, which are a log's state bytes.

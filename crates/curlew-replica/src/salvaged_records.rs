@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_consensus::{StoredLog, get_proposal};
 use curlew_protocol::admin::LogPage;
-use curlew_state::{Batch, LogFormatter, LogSchemas, Version};
+use curlew_state::{Batch, BatchError, LogFormatter, LogSchemas, Version};
 use curlew_storage::{CheckpointStore, Disk, SalvagedLog};
 use curlew_types::Seq;
 
@@ -23,6 +23,27 @@ pub struct SalvagedRecords {
     batches: Vec<(RangeInclusive<Seq>, Bytes)>,
 }
 
+/// Returns the batches of consecutive `runs`, in which each comes with whether it is known to have committed. If a later
+/// leader has reused a run's sequence numbers, the gap replaced its uncommitted end, and those batches are left out.
+fn join_runs<'a>(runs: impl Iterator<Item = Vec<(&'a Bytes, bool)>>) -> Result<Vec<&'a Bytes>, BatchError> {
+    let mut batches = Vec::<(&Bytes, bool)>::new();
+    for run in runs {
+        if let (Some((last, _)), Some((next, _))) = (batches.last(), run.first()) {
+            let (last, next) = (Batch::decompress(last)?, Batch::decompress(next)?);
+            let (last, next) = (Batch::decode(&last)?, Batch::decode(&next)?);
+            let is_overlapping =
+                next.records.first().map(|first| first.seq) <= last.records.last().map(|end| end.seq.next());
+            if is_overlapping && next.predecessor != last.id && next.id.term > last.id.term {
+                batches.truncate(
+                    batches.iter().rposition(|(_, is_committed)| *is_committed).map_or(0, |index| index + 1),
+                );
+            }
+        }
+        batches.extend(run);
+    }
+    Ok(Vec::from_iter(batches.into_iter().map(|(data, _)| data)))
+}
+
 impl SalvagedRecords {
     /// Loads the whole log on `disk`, and changes nothing.
     pub fn load(disk: Arc<dyn Disk>) -> Result<Self, StoredDataError> {
@@ -31,7 +52,15 @@ impl SalvagedRecords {
         CheckpointStore::new(disk).visit_intact_ranges(LogSchemas::TREE, |entries| {
             entries.iter().all(|(key, value)| schemas.add_stored_entry(key, value));
         })?;
-        for data in log.runs.iter().flat_map(|run| &run.entries).filter_map(get_proposal) {
+        let runs = log.runs.iter().map(|run| {
+            let commit_index = run.state.as_deref().map(StoredLog::decode_commit_index).unwrap_or_default();
+            Vec::from_iter(
+                run.entries
+                    .iter()
+                    .filter_map(|entry| Some((get_proposal(entry)?, entry.index <= commit_index))),
+            )
+        });
+        for data in join_runs(runs)? {
             let bytes = Batch::decompress(data)?;
             let batch = Batch::decode(&bytes)?;
             if schemas.add_batch(&batch) {
@@ -61,5 +90,41 @@ impl SalvagedRecords {
         let from = later.first().map_or(from, |(seqs, _)| from.max(*seqs.start()));
         let query = LogQuery { from: Some(from), tables: query.tables.clone() };
         Ok(query.format_page(&self.version, &Vec::from_iter(batches), &BlamedWork::default())?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_state::{BatchId, Overlay, State, StateConfig};
+    use curlew_types::{Epoch, Term};
+
+    use super::*;
+
+    /// Returns a log with one record in a batch of each of `terms`.
+    fn create_batches(terms: &[u64]) -> Vec<Bytes> {
+        let mut state = State::new();
+        state.set_epoch(Epoch(1), StateConfig::default());
+        Vec::from_iter((1..).zip(terms).map(|(number, &term)| {
+            let mut overlay = Overlay::new(state.publish());
+            overlay.commit_time(number);
+            let bytes = overlay.take_batch(BatchId { term: Term(term), number }).unwrap().bytes;
+            state.apply_batch(&bytes).unwrap();
+            bytes.into()
+        }))
+    }
+
+    #[test]
+    fn an_uncommitted_end_is_left_out_only_if_a_later_leader_has_reused_its_numbers() {
+        let (deposed, committed) = (create_batches(&[1; 5]), create_batches(&[1, 1, 2, 2, 2, 2, 2]));
+        for (end_index, start_index, expected_count) in [(5, 3, 2), (4, 4, 2), (3, 5, 3), (2, 2, 2)] {
+            let first_run = deposed[..end_index].iter().zip([true, true, false, false, false]).collect();
+            let second_run = committed[start_index..].iter().map(|data| (data, true)).collect();
+            let expected = Vec::from_iter(deposed[..expected_count].iter().chain(&committed[start_index..]));
+            assert_eq!(
+                join_runs([first_run, second_run].into_iter()).unwrap(),
+                expected,
+                "{end_index}, {start_index}"
+            );
+        }
     }
 }

@@ -105,7 +105,7 @@ fn salvage_records(disk: &Arc<dyn Disk>, reason: &str) -> anyhow::Result<Option<
         return Ok(None);
     }
     print_notice(format_args!(
-        "warning: only the intact records {} are read, because {reason}; the last of each run may not have committed",
+        "warning: only the intact records {} are read, because {reason}; the last ones of each run may not have committed",
         runs.join(", ")
     ));
     Ok(Some(LogSource::Salvaged(Box::new(records))))

@@ -340,6 +340,29 @@ fn standalone_gateway_reports_itself_and_sends_admin_requests_to_an_unready_node
 }
 
 #[test]
+fn admin_request_prefers_a_member_without_a_majority_to_a_removed_node() {
+    let mut simulation = start_simulation(create_config(create_standalone_topology()), None);
+    for member_index in 0..simulation.cluster.nodes.len() {
+        simulation
+            .cluster
+            .nodes
+            .iter_mut()
+            .for_each(|node| node.unavailable = Some(UnavailableReason::ShuttingDown));
+        simulation.cluster.nodes[member_index].unavailable = Some(UnavailableReason::NoMajority);
+        simulation.run_for_ms(3_000);
+        simulation.core.start_admin_request(simulation.now, Auth::ANONYMOUS.into(), AdminRequest::Verify {});
+        simulation.run_for_ms(100);
+        let Some(Output::AdminReply { result, .. }) = simulation.http_replies.pop() else {
+            panic!("no reply")
+        };
+        assert_eq!(
+            serde_json::from_str::<serde_json::Value>(&result.unwrap()).unwrap()["node"],
+            member_index
+        );
+    }
+}
+
+#[test]
 fn bulk_session_stays_on_its_node_when_the_gateway_moves() {
     let mut simulation = start_simulation(create_config(create_standalone_topology()), None);
     let find_answering_node = |simulation: &mut Simulation, request| {

@@ -247,8 +247,13 @@ impl Upstream {
     /// Returns the node for an admin request: the embedding one, or else the best one that answers.
     pub fn get_admin_target(&self, now: Duration) -> Option<LinkTarget> {
         let links = || self.iterate_links().filter(|_| !self.is_embedded);
-        let link = (links().find(|link| link.is_serving(now)))
-            .or_else(|| links().find(|link| link.get_fresh_status(now).is_some()));
+        let link = (links().find(|link| link.is_serving(now))).or_else(|| {
+            // A removed node reports that reason, and its data may be of any age.
+            let answers = links().filter_map(|link| Some((link, link.get_fresh_status(now)?.unavailable)));
+            answers
+                .min_by_key(|(_, reason)| *reason == Some(UnavailableReason::ShuttingDown))
+                .map(|(link, _)| link)
+        });
         link.map(|link| &link.target).or(self.standbys.iterate_targets().next()).cloned()
     }
 

@@ -5,6 +5,8 @@
 use std::time::Duration;
 
 use curlew_archive::TimelineName;
+use curlew_protocol::link::NodeStatus;
+use curlew_types::Epoch;
 use futures_util::future::join_all;
 
 use super::bases::read_log_head;
@@ -13,11 +15,36 @@ use crate::admin_session::AdminSession;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns why `timeline` has ended, if an endpoint serves an epoch that replaces its own, and selects that endpoint.
-pub async fn detect_epoch_end(session: &AdminSession, timeline: TimelineName) -> Option<String> {
+/// Returns the index and the status of each endpoint that answers.
+async fn list_statuses(session: &AdminSession) -> Vec<(usize, NodeStatus)> {
     let indexes = 0..session.connection.endpoints.urls().len();
     let requests = indexes.map(async |index| Some((index, session.get_endpoint_status(index).await.ok()?)));
-    let statuses = Vec::from_iter(join_all(requests).await.into_iter().flatten());
+    Vec::from_iter(join_all(requests).await.into_iter().flatten())
+}
+
+/// Selects an endpoint whose epoch has retired that of another ready one, and returns the epochs that are retired.
+pub async fn leave_lost_members(session: &AdminSession) -> Vec<Epoch> {
+    let mut statuses = list_statuses(session).await;
+    statuses.retain(|(_, status)| status.ready);
+    let mut retired_epochs = Vec::new();
+    if statuses.iter().any(|(_, status)| status.epoch != statuses[0].1.epoch) {
+        for (index, _) in &statuses {
+            if let Ok(head) = read_log_head(&session.create_probe(*index, PROBE_TIMEOUT)).await
+                && let Some(epochs) =
+                    head.retired_epochs.filter(|_| !retired_epochs.contains(&head.cursor.epoch))
+                && statuses.iter().any(|(_, status)| epochs.contains(&status.epoch))
+            {
+                session.select_endpoint(*index);
+                retired_epochs.extend(epochs);
+            }
+        }
+    }
+    retired_epochs
+}
+
+/// Returns why `timeline` has ended, if an endpoint serves an epoch that replaces its own, and selects that endpoint.
+pub async fn detect_epoch_end(session: &AdminSession, timeline: TimelineName) -> Option<String> {
+    let statuses = list_statuses(session).await;
     // An endpoint that is silent or not ready may be a restarting node of the timeline's epoch, or its gateway.
     let is_epoch_absent = statuses.len() == session.connection.endpoints.urls().len()
         && statuses.iter().all(|(_, status)| status.ready && status.epoch != timeline.epoch);

@@ -13,13 +13,15 @@ mod scrubs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use curlew_archive::{Target, format_time};
 use curlew_protocol::admin::BackupSummary;
-use curlew_types::Seq;
+use curlew_types::{Epoch, Seq};
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use self::bases::read_log_head;
+use self::epoch_check::leave_lost_members;
 use self::node_backup::NodeBackup;
 use crate::admin_session::AdminSession;
 use crate::backup_directory::BackupWriter;
@@ -55,9 +57,10 @@ pub async fn run(
         return list_archive(&target).await;
     }
     let session = AdminSession::new(connection.resolve()?)?;
+    let retired_epochs = leave_lost_members(&session).await;
     let summary = match &target {
         Target::Directory(path) if !follow && retain.is_none() && open_archive(&target).await?.is_none() => {
-            Some(copy_to_directory(&session, path).await?)
+            Some(copy_to_directory(&session, path, &retired_epochs).await?)
         }
         _ => archiver::run_archiver(session, &target, follow, retain, after_timeline).await?,
     };
@@ -86,10 +89,21 @@ async fn list_archive(target: &Target) -> anyhow::Result<()> {
     })
 }
 
-async fn copy_to_directory(session: &AdminSession, path: &Path) -> anyhow::Result<BackupSummary> {
+async fn copy_to_directory(
+    session: &AdminSession,
+    path: &Path,
+    retired_epochs: &[Epoch],
+) -> anyhow::Result<BackupSummary> {
     let writer = BackupWriter::open(path)?;
     let backup = NodeBackup::create(session).await?;
     let copy_files = async {
+        if !retired_epochs.is_empty() {
+            let epoch = read_log_head(&backup.files.session).await?.cursor.epoch;
+            ensure!(
+                !retired_epochs.contains(&epoch),
+                "only a lost member, of the retired epoch {epoch}, has answered"
+            );
+        }
         let checkpoint = writer.store.pin_encoded_manifest(backup.encoded_manifest.clone())?;
         let ranges = checkpoint.get_manifest().ranges.iter().enumerate();
         let downloads = transfer_files("downloading", ranges, |range_index, range| {
