@@ -265,7 +265,7 @@ impl TokenVerifier {
     }
 
     /// Returns a number that grows whenever a key may have been removed.
-    pub(crate) fn get_generation(&self) -> u64 {
+    pub fn get_generation(&self) -> u64 {
         self.secret.get_generation()
             + self.authority.as_ref().map_or(0, |authority| authority.get_generation())
     }

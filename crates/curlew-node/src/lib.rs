@@ -31,6 +31,7 @@ mod process;
 pub mod public_keys;
 mod rechecker;
 mod remote_sink;
+mod restricted_link;
 mod secret_file;
 mod shared_machine;
 mod shutdown;

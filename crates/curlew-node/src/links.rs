@@ -14,6 +14,7 @@ use crate::dispatcher::Dispatcher;
 use crate::link_ends::LinkEnds;
 use crate::link_messages::send_messages;
 use crate::remote_sink::RemoteSink;
+use crate::restricted_link::RestrictedSink;
 use crate::token_checks::serve_token_checks;
 use crate::transport::{Connection, PolledConnection, Purpose};
 
@@ -145,15 +146,17 @@ fn serve_restricted_link(
     connection: Connection,
 ) {
     let (sender, mut decoder) = (connection.get_sender(), RequestDecoder::new_restricted(MAX_VALUE_COUNT));
-    let mut link = NodeLink::open_remote(
-        dispatcher,
-        &connection,
-        Arc::new(RemoteSink::new(sender.clone(), Some(Arc::clone(budget)))),
-    );
+    let sink = RestrictedSink::new(RemoteSink::new(sender.clone(), Some(Arc::clone(budget))), tokens.clone());
+    let mut link = NodeLink::open_remote(dispatcher, &connection, Arc::clone(&sink) as Arc<dyn LinkSink>);
+    dispatcher.wake_threads(dispatcher.deliver_input(Output::Router(RouterInput::LinkRestricted(link.id))));
     let mut outbox = dispatcher.create_outbox();
     budget.receive_bytes(connection, |bytes| {
         let (mut requests, now_ms) = (decoder.decode_requests(bytes)?, read_unix_time_ms());
         requests.retain_mut(|request| {
+            if !sink.admit_request(request) {
+                sender.close();
+                return false;
+            }
             let Err(refusal) = check_request(tokens, request, now_ms) else { return true };
             match refusal {
                 Refusal::Respond(response) => send_messages(&sender, &[response]),

@@ -31,6 +31,9 @@ pub struct AccessCheck {
     pub through: Position,
     /// The state that [`AccessVerdict::Searching`] returned, if that was the last verdict.
     pub search: Option<WithdrawalSearch>,
+    /// The position at which the room is [paused](crate::permits), if it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_after: Option<Position>,
 }
 
 /// The state of the search for the record that withdrew a listener's access.
@@ -108,4 +111,13 @@ impl AccessResponse {
     pub fn repeat_verdict(id: RequestId, verdict: AccessVerdict, check_count: usize) -> Self {
         Self::Checked { id, verdicts: vec![verdict; check_count] }
     }
+}
+
+/// Returns the Unix time from which the token of `auth` is refused, if its claims have an `exp`.
+pub fn read_token_expiry_ms(auth: &Auth) -> Option<u64> {
+    #[derive(Deserialize)]
+    struct ExpiryClaim {
+        exp: f64,
+    }
+    auth.claims.to_value::<ExpiryClaim>().ok().map(|claims| (claims.exp * 1000.0) as u64)
 }

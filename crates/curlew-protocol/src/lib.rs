@@ -13,6 +13,7 @@ pub mod http;
 pub mod link;
 pub mod parts;
 pub mod patch;
+pub mod permits;
 pub mod presence;
 mod request_id;
 mod room_list;

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{AccessRequest, AccessResponse, AccessVerdict};
 use crate::admin::{AdminRequest, IMPORT_PROCEDURE};
 use crate::flow_control::Credits;
+use crate::permits::PermitResponse;
 use crate::presence::{PresenceReport, PresenceRequest};
 pub use crate::request_id::RequestId;
 use crate::watch_link::{WatchRequest, WatchResponse};
@@ -48,7 +49,8 @@ pub enum LinkRequest {
         /// Whether the gateway prefers no node, so that the stream counts in [`NodeLoad::stream_count`].
         is_movable: bool,
     },
-    /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access.
+    /// Adds rooms to the event stream. Answered by `Subscribed`. It checks no access, so a restricted link needs a
+    /// [permit](crate::permits) too.
     Subscribe {
         /// Echoed in the response.
         id: RequestId,
@@ -82,7 +84,7 @@ pub enum LinkRequest {
         after: Option<Cursor>,
     },
     /// Reads a page of the history, up to the frontier at most. Answered by `History`, in stream
-    /// order. Allowed only after `StreamStarted`.
+    /// order. Allowed only after `StreamStarted`. On a restricted link, the page ends with the first of its rooms' permits.
     ReadHistory {
         /// Echoed in the response.
         id: RequestId,
@@ -315,6 +317,8 @@ pub enum LinkResponse {
     },
     /// Part of the event stream: a verdict on listeners' access, or the end of one.
     Access(AccessResponse),
+    /// Part of the event stream of a restricted link, from `ClusterVersion::SECOND` on.
+    Permit(PermitResponse),
     /// The results of live queries. They are in order among themselves, and independent of the event stream.
     Watch(WatchResponse),
     /// Answers `Probe`.

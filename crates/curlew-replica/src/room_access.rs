@@ -113,6 +113,15 @@ impl RuleEvaluator<'_> {
         Ok(())
     }
 
+    /// Returns whether the listener of `check` is known to have had access before record `seq`.
+    fn was_allowed(&mut self, check: &AccessCheck, seq: Seq, time_limit: Duration) -> bool {
+        let (version, has_time) = (self.version, self.interpreter.has_time_for_call());
+        let run_rule = |transaction: &mut Transaction<'_>| {
+            self.run_rule(transaction, &check.auth, &check.room, time_limit)
+        };
+        has_time && version.read_past_state(Seq(seq.0.saturating_sub(1)), run_rule) == Some(Ok(()))
+    }
+
     fn run_rule(
         &mut self,
         transaction: &mut Transaction<'_>,
@@ -141,6 +150,8 @@ impl RuleEvaluator<'_> {
 pub struct AccessJob {
     pub(crate) address: ReplyAddress,
     pub(crate) checks: Arc<[AccessCheck]>,
+    /// Whether the link is restricted, so that the `through` of its checks is only a claim.
+    pub(crate) needs_permits: bool,
 }
 
 /// The verdicts of an [`AccessJob`], which the router compares with the records since their version.
@@ -150,6 +161,19 @@ pub struct AccessResults {
     pub(crate) time_ms: u64,
     /// What each allowed check depends on, or else its verdict.
     pub(crate) results: Vec<(GrantId, Result<ReadSet, AccessVerdict>)>,
+    pub(crate) checks: Arc<[AccessCheck]>,
+    /// For each check, the position through which a run of the rule has allowed the room's events.
+    pub(crate) proven_ends: Vec<Option<Position>>,
+}
+
+impl AccessResults {
+    /// Returns the room of each allowed check that asks to end a pause.
+    pub(crate) fn list_continued_rooms(&self) -> impl Iterator<Item = &RoomAddress> {
+        let checks = self.checks.iter().zip(&self.results);
+        checks
+            .filter(|(check, (_, result))| check.missing_after.is_some() && result.is_ok())
+            .map(|(check, _)| &check.room)
+    }
 }
 
 impl AccessJob {
@@ -216,8 +240,22 @@ impl AccessJob {
                 })
             };
         let (mut results, mut timed_indexes) = (Vec::with_capacity(self.checks.len()), Vec::new());
+        let mut proven_ends = Vec::with_capacity(self.checks.len());
         for (index, check) in self.checks.iter().enumerate() {
-            results.push((check.grant, run_check(evaluator, check)));
+            let result = run_check(evaluator, check);
+            proven_ends.push(match result {
+                Ok(_) => Some(cursor.position),
+                Err(AccessVerdict::Refused(end, ..) | AccessVerdict::Searching(end, _))
+                    if end > check.through =>
+                {
+                    Some(end)
+                }
+                Err(AccessVerdict::Refused(end, ..)) if self.needs_permits => {
+                    evaluator.was_allowed(check, end.seq, time_limit).then_some(end)
+                }
+                Err(_) => None,
+            });
+            results.push((check.grant, result));
             timed_indexes.extend(std::mem::take(&mut evaluator.has_timed_refusal).then_some(index));
         }
         // A refusal that read the time needs a read barrier, for which no other caller's verdict waits.
@@ -225,7 +263,14 @@ impl AccessJob {
             timed_indexes.drain(..).for_each(|index| results[index].1 = Err(AccessVerdict::Failed));
         }
         evaluator.has_timed_refusal = !timed_indexes.is_empty();
-        AccessResults { address: self.address, cursor, time_ms, results }
+        AccessResults {
+            address: self.address,
+            cursor,
+            time_ms,
+            results,
+            checks: Arc::clone(&self.checks),
+            proven_ends,
+        }
     }
 }
 

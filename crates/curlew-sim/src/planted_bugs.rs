@@ -305,7 +305,7 @@ pub const BUGS: &[Bug] = &[
         name: "ignore-writes-during-access-check",
         edits: &[(
             "curlew-replica/src/subscriptions/grants.rs",
-            "&& recent_writes.is_unchanged_since(checked_seq, &reads)",
+            "&& recent_writes.is_unchanged_since(cursor.position.seq, reads)",
             "",
         )],
     },

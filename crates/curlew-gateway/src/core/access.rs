@@ -20,7 +20,8 @@ pub(super) fn send_access_requests(shard: &mut ShardState) {
     let create_check = |membership, grant, through| {
         let (id, room) = shard.rooms.get_membership(membership);
         let auth = shard.connections[id].identity.auth.clone();
-        AccessCheck { grant, auth, room: shard.rooms.get_address(room), through, search: None }
+        let missing_after = shard.rooms.get_pause(room).map(|pause| pause.position);
+        AccessCheck { grant, auth, room: shard.rooms.get_address(room), through, search: None, missing_after }
     };
     while let Some(request) = shard.grants.take_request(shard.now, frontier, create_check) {
         shard.upstream.send(LinkRequest::Access(request));
@@ -32,10 +33,13 @@ pub(super) fn handle_access_response(shard: &mut ShardState, response: AccessRes
     match response {
         AccessResponse::Checked { id, verdicts } => {
             let get_member = |key| {
-                let connection = shard.rooms.get_membership(key).0;
+                let (connection, room) = shard.rooms.get_membership(key);
                 let refresh_position = shard.connections[connection].get_replaced_token_end();
                 let is_suspended = shard.connections[connection].suspension.is_some();
-                Member { connection, has_unread: shard.rooms.is_unread(key), is_suspended, refresh_position }
+                let (has_unread, position) =
+                    (shard.rooms.is_unread(key), shard.connections[connection].listener.position);
+                let permit_check_start = shard.rooms.get_pause(room).map(|_| frontier.position.max(position));
+                Member { connection, has_unread, is_suspended, refresh_position, permit_check_start }
             };
             for (id, action) in shard.grants.handle_verdicts(shard.now, id, verdicts, get_member) {
                 match action {

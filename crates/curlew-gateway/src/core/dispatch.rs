@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use curlew_protocol::flow_control::{Channel, Credits};
 use curlew_protocol::link::{LinkRequest, LinkResponse, STATUS_INTERVAL_MS};
+use curlew_protocol::permits::PermitResponse;
 
 use super::output::{LinkId, Output};
 use super::presence::REPORT_CREDITS;
 use super::requests::Requester;
 use super::shard::ShardState;
 use super::{
-    access, closing, delivery, heartbeats, history, logins, operations, outbox, output_eviction, replies,
-    request_failures, revocations, stream, timeouts, watch_frames,
+    access, closing, delivery, heartbeats, history, logins, operations, outbox, output_eviction, permits,
+    replies, request_failures, revocations, stream, timeouts, watch_frames,
 };
 
 /// How often the core checks its links, requests and buffers.
@@ -113,7 +114,9 @@ pub(super) fn handle_link_response(
                 revocations::handle_hello_check(shard, connection, result);
             }
         }
-        LinkResponse::Subscribed { id } => stream::handle_subscribed(shard, id),
+        LinkResponse::Subscribed { id } => stream::handle_subscribed(shard, id, false),
+        LinkResponse::Permit(PermitResponse::Required { id }) => stream::handle_subscribed(shard, id, true),
+        LinkResponse::Permit(response) => permits::handle_permit_response(shard, response),
         LinkResponse::Authorized { id, result } => {
             if result.as_ref().is_err_and(|error| request_failures::hold_for_next_node(shard, id, error)) {
                 return;

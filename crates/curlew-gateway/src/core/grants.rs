@@ -4,7 +4,7 @@
 //! has expired is *held*: its listener's stream stops ahead of the room's next event, and only if there is
 //! one. Those with an event waiting are checked at once, and the others at a bounded rate.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use curlew_protocol::access::{AccessCheck, AccessRequest, AccessVerdict, GrantId, WithdrawalSearch};
@@ -27,6 +27,9 @@ const MAX_REQUESTS_IN_FLIGHT: usize = 16;
 const MAX_BACKGROUND_REQUESTS_IN_FLIGHT: usize = 2;
 /// How long no check is sent after a node has postponed one.
 const POSTPONEMENT_DELAY: Duration = Duration::from_millis(10);
+/// How long a failed check that only a paused room needs waits for its next attempt. The node may be unable to verify
+/// its token for now. If the token has expired or lost its key, the connection ends meanwhile with that error.
+const PERMIT_RETRY_DELAY: Duration = Duration::from_secs(2);
 const ORIGIN: Position = Position::end_of(Seq(0));
 
 /// A membership whose events after `through` may not be delivered.
@@ -38,6 +41,8 @@ struct Hold {
     key: CheckKey,
     /// How far a node's search for its withdrawal has come.
     search: Option<WithdrawalSearch>,
+    /// Whether its own verdict still holds, and only its paused room needs the check.
+    is_for_permit: bool,
 }
 
 enum Stage {
@@ -47,6 +52,8 @@ enum Stage {
     Checking(GrantId),
     /// Its check waits for the new token of its suspended connection.
     AwaitingToken,
+    /// Its check is in [`Grants::retries`].
+    AwaitingRetry,
     /// It ends once its listener has the events through the hold.
     Refused(Box<Refusal>),
 }
@@ -65,6 +72,8 @@ pub(super) struct Member {
     pub is_suspended: bool,
     /// A version with every record from before its token was replaced, until its rooms have been checked under the new one.
     pub refresh_position: Option<Position>,
+    /// The position from which its next check starts, if its room is paused.
+    pub permit_check_start: Option<Position>,
 }
 
 /// What a connection must do after a verdict.
@@ -89,6 +98,8 @@ pub(super) struct Grants {
     watched_grants: SecondaryMap<MembershipKey, GrantId>,
     watched_memberships: BTreeMap<GrantId, MembershipKey>,
     queue: CheckQueue,
+    /// When each failed check is due again, and the index of its key.
+    retries: VecDeque<(Duration, MembershipKey, u64)>,
     background_budget: RateLimiter,
     requests: BTreeMap<RequestId, PendingRequest>,
     refusals: BTreeSet<(ConnectionId, MembershipKey)>,
@@ -111,6 +122,7 @@ impl Grants {
             watched_grants: SecondaryMap::new(),
             watched_memberships: BTreeMap::new(),
             queue: CheckQueue::default(),
+            retries: VecDeque::new(),
             background_budget: RateLimiter::new(checks_per_s, BACKGROUND_BURST_DURATION),
             requests: BTreeMap::new(),
             refusals: BTreeSet::new(),
@@ -174,10 +186,42 @@ impl Grants {
         }
     }
 
-    pub fn remove_membership(&mut self, connection: ConnectionId, membership: MembershipKey) {
+    /// Makes `membership`, whose room is paused, have an urgent check. Its verdicts cover the events through `through`,
+    /// unless it is held.
+    pub fn request_permit_check(&mut self, membership: MembershipKey, caller: &Caller, through: Position) {
+        if self.holds.contains_key(&membership) {
+            return self.prioritize_check(membership);
+        }
+        self.queue_check(membership, caller.clone(), through, true);
+        self.holds.entry(membership).and_modify(|hold| hold.is_for_permit = true);
+    }
+
+    /// Ends the check of `membership`, if only its room's pause needed it.
+    pub fn cancel_permit_check(&mut self, membership: MembershipKey) {
+        if self.holds.get(&membership).is_some_and(|hold| hold.is_for_permit) {
+            self.remove_hold(membership);
+        }
+    }
+
+    fn remove_hold(&mut self, membership: MembershipKey) {
         if let Some(Hold { stage: Stage::Queued, caller, key, .. }) = self.holds.remove(&membership) {
             self.queue.remove_check(&caller, key);
         }
+    }
+
+    fn queue_due_retries(&mut self, now: Duration) {
+        while let Some(&(_, membership, index)) = self.retries.front().filter(|(due_at, ..)| *due_at <= now) {
+            self.retries.pop_front();
+            if let Some(Hold { stage: Stage::AwaitingRetry, key, .. }) = self.holds.get(&membership)
+                && key.index == index
+            {
+                self.requeue_check(membership, Batching::Isolated);
+            }
+        }
+    }
+
+    pub fn remove_membership(&mut self, connection: ConnectionId, membership: MembershipKey) {
+        self.remove_hold(membership);
         self.refusals.remove(&(connection, membership));
         let grant = self.end_watch(membership);
         self.released.extend(grant);
@@ -198,8 +242,12 @@ impl Grants {
         has_unread: bool,
     ) {
         self.end_watch(membership);
-        if !self.holds.contains_key(&membership) {
-            self.queue_check(membership, caller.clone(), through, has_unread);
+        match self.holds.get_mut(&membership) {
+            None => self.queue_check(membership, caller.clone(), through, has_unread),
+            Some(hold) if hold.is_for_permit => {
+                (hold.through, hold.is_for_permit) = (through.max(hold.through), false)
+            }
+            Some(_) => {}
         }
     }
 
@@ -209,7 +257,10 @@ impl Grants {
         let urgency = if is_urgent { Urgency::Urgent } else { Urgency::Background };
         let key = CheckKey { urgency, index: self.last_queue_index };
         self.queue.insert_check(&caller, key, membership, Batching::AnyCaller);
-        self.holds.insert(membership, Hold { through, stage: Stage::Queued, caller, key, search: None });
+        self.holds.insert(
+            membership,
+            Hold { through, stage: Stage::Queued, caller, key, search: None, is_for_permit: false },
+        );
     }
 
     /// Queues an unfinished check at its previous key. A node that has time for only a part of a request runs its
@@ -290,10 +341,11 @@ impl Grants {
 
     /// Returns when [`Self::take_request`] next has a check, unless that depends on the node's response.
     pub fn get_next_request_time(&self) -> Option<Duration> {
-        Some(match self.get_next_urgency()? {
+        let queued_at = self.get_next_urgency().map(|urgency| match urgency {
             Urgency::Urgent => self.postponed_until,
             Urgency::Background => self.postponed_until.max(self.background_budget.get_refill_time()),
-        })
+        });
+        queued_at.into_iter().chain(self.retries.front().map(|&(due_at, ..)| due_at)).min()
     }
 
     /// Returns the next request for the node, whose stream is at `frontier`.
@@ -307,6 +359,7 @@ impl Grants {
             let kept_count = self.released.len().saturating_sub(MAX_RELEASES_PER_REQUEST);
             return Some(AccessRequest::Release(self.released.split_off(kept_count)));
         }
+        self.queue_due_retries(now);
         let urgency = self.get_next_urgency().filter(|_| now >= self.postponed_until)?;
         if urgency == Urgency::Background && !self.background_budget.has_budget(now) {
             return None;
@@ -342,11 +395,20 @@ impl Grants {
         let Some(PendingRequest { checks, callers }) = self.requests.remove(&id) else { return actions };
         self.queue.finish_request(&callers);
         for ((grant, membership), verdict) in checks.into_iter().zip(verdicts) {
-            let Some(&Hold { through, ref caller, .. }) = self.get_check(membership, grant) else {
+            let Some(&Hold { through, ref caller, key, is_for_permit, .. }) =
+                self.get_check(membership, grant)
+            else {
                 self.released.extend((verdict == AccessVerdict::Watched).then_some(grant));
                 continue;
             };
-            let Member { connection, has_unread, is_suspended, refresh_position } = get_member(membership);
+            let caller = caller.clone();
+            let Member { connection, has_unread, is_suspended, refresh_position, permit_check_start } =
+                get_member(membership);
+            if is_for_permit && !matches!(verdict, AccessVerdict::Postponed | AccessVerdict::Failed) {
+                self.holds.entry(membership).and_modify(|hold| hold.is_for_permit = false);
+                let replaced_grant = self.end_watch(membership);
+                self.released.extend(replaced_grant);
+            }
             let mut action = ConnectionAction::Advance;
             match verdict {
                 AccessVerdict::Allowed => _ = self.holds.remove(&membership),
@@ -389,7 +451,14 @@ impl Grants {
                 AccessVerdict::Failed if has_several_checks => {
                     self.requeue_check(membership, Batching::Isolated);
                 }
+                AccessVerdict::Failed if is_for_permit => {
+                    self.holds.entry(membership).and_modify(|hold| hold.stage = Stage::AwaitingRetry);
+                    self.retries.push_back((now + PERMIT_RETRY_DELAY, membership, key.index));
+                }
                 AccessVerdict::Failed => action = ConnectionAction::Disconnect,
+            }
+            if let Some(through) = permit_check_start {
+                self.request_permit_check(membership, &caller, through);
             }
             actions.push((connection, action));
         }
@@ -449,6 +518,7 @@ mod tests {
                 room: "a".into(),
                 through,
                 search: None,
+                missing_after: None,
             };
             let list_subjects = |request| {
                 let AccessRequest::Check { id, checks, .. } = request else { panic!("no grant is watched") };
@@ -466,6 +536,7 @@ mod tests {
                 has_unread: true,
                 is_suspended: false,
                 refresh_position: None,
+                permit_check_start: None,
             };
             for (id, subjects) in requests {
                 let mut verdicts = vec![AccessVerdict::AllowedThrough(Seq(1)); run_count];

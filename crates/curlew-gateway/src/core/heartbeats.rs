@@ -75,8 +75,10 @@ fn has_overdue_events(shard: &ShardState, Connection { listener, flush_state, ..
     if *flush_state == FlushState::Blocked && listener.get_unread().len() > MAX_SEARCHED_ROOM_COUNT {
         return overdue_position.is_some_and(|end| listener.position < end);
     }
+    let is_paused_before = |end| shard.rooms.iterate_pauses(listener).any(|pause| pause.position < end);
     shard.rooms.needs_history(listener)
-        || overdue_position.is_some_and(|end| shard.rooms.has_unread_through(listener, end))
+        || overdue_position
+            .is_some_and(|end| shard.rooms.has_unread_through(listener, end) || is_paused_before(end))
 }
 
 /// Names a new branch ahead of the next events of connection `id`, in the same write. An election therefore

@@ -23,10 +23,18 @@ pub(super) fn end_refused_memberships(shard: &mut ShardState, id: ConnectionId) 
     for (membership, through, Refusal { error, seq }) in shard.grants.list_refusals(id) {
         // A client holds the events of an open record until its end, and discards those of a room that it has left.
         let Connection { listener, has_open_record, .. } = &shard.connections[id];
+        let (_, key) = shard.rooms.get_membership(membership);
+        // No check of this listener continues a paused room.
+        let through = match shard.rooms.get_pause(key) {
+            Some(pause) if pause.has_permit || !shard.rooms.needs_history(listener) => {
+                through.min(pause.position)
+            }
+            Some(_) => through.min(listener.position),
+            None => through,
+        };
         if listener.position >= through
             || (frontier.position >= through && !shard.rooms.is_unread(membership) && !has_open_record)
         {
-            let (_, key) = shard.rooms.get_membership(membership);
             refusals.push((shard.rooms.get_address(key), error.clone()));
             keys.push(key);
             if through < Position::end_of(*seq) {
@@ -201,7 +209,10 @@ fn schedule_unread_events(shard: &mut ShardState, id: ConnectionId, priority: Pr
     }
     if !shard.rooms.needs_history(&connection.listener) {
         shard.flush_queue.push(shard.now, id, &mut connection.flush_state, priority);
-    } else if connection.history_state == HistoryState::Idle && !connection.outbox.has_events() {
+    } else if connection.history_state == HistoryState::Idle
+        && !connection.outbox.has_events()
+        && shard.rooms.iterate_pauses(&connection.listener).all(|pause| pause.has_permit)
+    {
         // Otherwise the flush that writes the previous events gets here, so a stalled listener reads no pages.
         connection.history_state = HistoryState::Queued;
         shard.history.push(id);

@@ -39,6 +39,7 @@ mod outbox_buffer;
 mod output;
 mod output_eviction;
 mod output_pool;
+mod permits;
 mod presence;
 mod replies;
 mod request_failures;

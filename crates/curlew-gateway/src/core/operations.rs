@@ -338,6 +338,7 @@ fn try_finish_operation(shard: &mut ShardState, id: ConnectionId) -> bool {
     for membership in allowed_keys.iter().filter_map(|&key| listener.find_membership(key)) {
         shard.grants.record_authorization(id, membership, caller, version.position, has_dependencies);
     }
+    shard.request_permits(id, &allowed_keys);
     running.rooms.into_iter().for_each(|key| shard.rooms.release(key));
     true
 }
@@ -359,6 +360,8 @@ fn extend_recheck(shard: &mut ShardState, id: ConnectionId, end: Position) {
         shard.grants.restart_check(id, membership, caller, running.hold);
     }
     running.hold = end;
+    let keys = running.rooms.clone();
+    shard.request_permits(id, &keys);
 }
 
 /// Returns where a resume from `cursor` starts. If this history never issued it, that is `version`,

@@ -4,12 +4,12 @@
 //! room, if the room has nothing after that position, or in the listener's `unread` list. An event
 //! moves the parked memberships only, so a hot room costs one step per write rather than per delivery.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use curlew_protocol::wire::{BorrowedEvent, NameCache};
 use curlew_types::{Cursor, Event, Gap, GapReason, GapRooms, Payload, Position, RoomAddress, Seq};
-use slotmap::{SlotMap, new_key_type};
+use slotmap::{KeyData, SlotMap, new_key_type};
 
 use super::output::ConnectionId;
 use super::room_buffer::RoomBuffer;
@@ -38,6 +38,15 @@ pub(super) fn measure_membership(address: &RoomAddress) -> usize {
 new_key_type! {
     pub(super) struct RoomKey;
     pub(super) struct MembershipKey;
+}
+
+/// The state of a room that the stream of a restricted link omits.
+#[derive(Clone, Copy)]
+pub(super) struct Pause {
+    /// It replaces the frontier for this room.
+    pub position: Position,
+    /// Whether the link may read the room's history through `position`.
+    pub has_permit: bool,
 }
 
 struct Room {
@@ -176,6 +185,9 @@ pub(super) struct RoomTable {
     /// Never iterated, so its order cannot affect behaviour.
     keys: HashMap<RoomAddress, RoomKey>,
     memberships: SlotMap<MembershipKey, Membership>,
+    members: BTreeSet<(RoomKey, MembershipKey)>,
+    /// No membership of a paused room is parked. Never iterated, so its order cannot affect behaviour.
+    pauses: HashMap<RoomKey, Pause>,
     /// The room and arrival time of each buffered event, oldest first, for each of `BUFFER_RETENTIONS`. An
     /// entry that expires evicts its room's oldest event.
     arrivals: [VecDeque<(RoomKey, Duration)>; 2],
@@ -249,8 +261,72 @@ impl RoomTable {
             let mut room = self.rooms.remove(key).expect("the room was just accessed");
             self.buffered_bytes -= room.clear_buffer(&mut self.spare_buffers);
             self.keys.remove(&room.address);
+            self.pauses.remove(&key);
             self.released.push(room.address);
         }
+    }
+
+    /// Unsubscribes from `address`, which is no room of the shard.
+    pub fn release_address(&mut self, address: RoomAddress) {
+        self.released.push(address);
+    }
+
+    pub fn list_members(&self, key: RoomKey) -> Vec<(MembershipKey, ConnectionId)> {
+        let members = self.members.range((key, MembershipKey::from(KeyData::from_ffi(0)))..);
+        let memberships = members.take_while(|(room, _)| *room == key).map(|&(_, membership)| membership);
+        memberships.map(|membership| (membership, self.memberships[membership].connection)).collect()
+    }
+
+    pub fn is_hot(&self, key: RoomKey) -> bool {
+        self.rooms[key].is_hot
+    }
+
+    pub fn get_pause(&self, key: RoomKey) -> Option<Pause> {
+        self.pauses.get(&key).copied()
+    }
+
+    /// Returns the pauses of the listener's rooms.
+    pub fn iterate_pauses(&self, listener: &Listener) -> impl Iterator<Item = Pause> {
+        let unread_count = if self.pauses.is_empty() { 0 } else { listener.unread.len() };
+        self.iterate_unread_rooms(listener).take(unread_count).filter_map(|key| self.get_pause(key))
+    }
+
+    /// Pauses room `key`, or keeps its earlier position, and passes each membership that it unparks to `mark_unread`.
+    /// Returns false if there is no such confirmed room.
+    pub fn pause_room(
+        &mut self,
+        key: RoomKey,
+        pause: Pause,
+        mut mark_unread: impl FnMut(ConnectionId, MembershipKey),
+    ) -> bool {
+        let Some(room) = self.rooms.get_mut(key).filter(|room| room.complete_after.is_some()) else {
+            return false;
+        };
+        let position =
+            self.pauses.get(&key).map_or(pause.position, |earlier| earlier.position.min(pause.position));
+        self.pauses.insert(key, Pause { position, ..pause });
+        for membership in room.parked.drain(..) {
+            self.memberships[membership].parked_index = None;
+            mark_unread(self.memberships[membership].connection, membership);
+        }
+        true
+    }
+
+    /// Replaces or ends the pause of the paused room `key`.
+    pub fn set_pause(&mut self, key: RoomKey, pause: Option<Pause>) {
+        self.pauses.remove(&key);
+        self.pauses.extend(pause.map(|pause| (key, pause)));
+    }
+
+    /// Ends the pause of room `key` without its events through `frontier`, which its listeners then read from the
+    /// history. Returns whether it was paused.
+    pub fn skip_pause(&mut self, key: RoomKey, frontier: Position) -> bool {
+        let Some(pause) = self.pauses.remove(&key) else { return false };
+        if pause.position < frontier {
+            self.buffered_bytes -= self.rooms[key].clear_buffer(&mut self.spare_buffers);
+            self.rooms[key].complete_after = Some(frontier);
+        }
+        true
     }
 
     /// Returns the rooms to unsubscribe from. The node must hear of them before any new subscription.
@@ -274,6 +350,7 @@ impl RoomTable {
         self.rooms[key].reference_count += 1;
         let membership = self.memberships.insert(Membership { connection, room: key, parked_index: None });
         listener.memberships.insert(key, membership);
+        self.members.insert((key, membership));
         listener.size_bytes += measure_membership(&self.rooms[key].address);
         listener.unread.push(membership);
     }
@@ -282,6 +359,7 @@ impl RoomTable {
     pub fn remove_member(&mut self, listener: &mut Listener, keys: &[RoomKey]) {
         for &key in keys {
             let Some(membership_key) = listener.memberships.remove(&key) else { continue };
+            self.members.remove(&(key, membership_key));
             listener.size_bytes -= measure_membership(&self.rooms[key].address);
             if let Some(Membership { parked_index: Some(index), .. }) =
                 self.memberships.remove(membership_key)
@@ -302,7 +380,8 @@ impl RoomTable {
         listener.unread.retain(|&key| {
             let membership = &mut self.memberships[key];
             let room = &mut self.rooms[membership.room];
-            let has_unread = room.has_unread_after(listener.position);
+            let has_unread =
+                room.has_unread_after(listener.position) || self.pauses.contains_key(&membership.room);
             if !has_unread {
                 membership.parked_index = Some(room.parked.len() as u32);
                 room.parked.push(key);
@@ -364,6 +443,9 @@ impl RoomTable {
     ) {
         // An unconfirmed room can still get events of an earlier subscription, with holes between them.
         let Some(key) = self.find(event.room).filter(|&key| self.is_confirmed(key)) else { return };
+        if self.get_pause(key).is_some_and(|pause| event.position > pause.position) {
+            return;
+        }
         let room = &mut self.rooms[key];
         let (name, data) = (self.event_names.intern_name(event.name), Payload::copy_from_slice(event.data));
         let event = Event { position: event.position, room: room.address.clone(), name, data };

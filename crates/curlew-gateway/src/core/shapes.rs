@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curlew_protocol::link::LinkResponse;
+use curlew_protocol::permits::PermitResponse;
 use curlew_protocol::wire::{BorrowedEvent, EventList};
 use curlew_types::{ShapeTable, ValueError};
 
@@ -30,6 +31,10 @@ impl LinkShapes {
             LinkResponse::Events { events, .. } => {
                 self.restore_event_names(link, std::mem::take(events)).map(|restored| *events = restored)
             }
+            LinkResponse::Permit(PermitResponse::Pages(pages)) => pages.iter_mut().try_for_each(|page| {
+                self.restore_event_names(link, std::mem::take(&mut page.events))
+                    .map(|restored| page.events = restored)
+            }),
             LinkResponse::Shapes(shapes) => {
                 self.tables.insert(link, Arc::clone(shapes));
                 Ok(())

@@ -24,8 +24,8 @@ use super::output_pool::OutputPool;
 use super::presence::PresenceReporter;
 use super::request_windows::RequestWindows;
 use super::requests::{RequestTable, Requester, measure_request};
-use super::rooms::{RoomKey, RoomTable};
-use super::schedule::FlushQueue;
+use super::rooms::{MembershipKey, RoomKey, RoomTable};
+use super::schedule::{FlushQueue, Priority};
 use super::service::ServiceState;
 use super::shapes::LinkShapes;
 use super::statistics::Statistics;
@@ -125,11 +125,35 @@ impl ShardState {
         let frontier = self.stream.get_frontier()?;
         let connection = &self.connections[id];
         let holds = [connection.get_hold(), self.grants.get_hold(connection.listener.get_unread())];
-        let hold: Option<Position> = holds.into_iter().flatten().min();
+        let pauses = self.rooms.iterate_pauses(&connection.listener).map(|pause| pause.position);
+        let hold: Option<Position> = holds.into_iter().flatten().chain(pauses).min();
         Some(Cursor {
             position: hold.map_or(frontier.position, |hold| hold.min(frontier.position)),
             ..frontier
         })
+    }
+
+    /// Has `membership` checked at once, if its room is paused.
+    pub fn request_permit(&mut self, membership: MembershipKey) {
+        let (id, room) = self.rooms.get_membership(membership);
+        if let Some((_, frontier)) = self.rooms.get_pause(room).zip(self.stream.get_frontier()) {
+            let Connection { identity, listener, .. } = &self.connections[id];
+            let through = frontier.position.max(listener.position);
+            self.grants.request_permit_check(membership, identity.auth.get_caller(), through);
+        }
+    }
+
+    /// Does the same for those of the rooms `keys` that connection `id` is in.
+    pub fn request_permits(&mut self, id: ConnectionId, keys: &[RoomKey]) {
+        for &key in keys {
+            if let Some(membership) = self.connections[id].listener.find_membership(key) {
+                self.request_permit(membership);
+            }
+        }
+    }
+
+    pub fn schedule_flush(&mut self, id: ConnectionId, priority: Priority) {
+        self.flush_queue.push(self.now, id, &mut self.connections[id].flush_state, priority);
     }
 
     /// Returns whether a message of `size_bytes` may enter the outbox of connection `id`. If not, the connection is

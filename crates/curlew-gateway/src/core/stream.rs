@@ -8,9 +8,10 @@ use curlew_types::limits::MAX_ROOMS_PER_CONNECTION;
 use curlew_types::{Cursor, Gap, Position};
 
 use super::output::DisconnectReason;
+use super::rooms::Pause;
 use super::schedule::{FlushState, Priority};
 use super::shard::ShardState;
-use super::{admission, closing, frames, listeners, operations, outbox, request_failures};
+use super::{admission, closing, frames, listeners, operations, outbox, permits, request_failures};
 
 /// How long a stream may take to start before the gateway is not ready.
 const START_GRACE: Duration = Duration::from_millis(1500);
@@ -67,7 +68,7 @@ pub(super) fn handle_stream_started(shard: &mut ShardState, frontier: Cursor) {
     }
 }
 
-pub(super) fn handle_subscribed(shard: &mut ShardState, id: RequestId) {
+pub(super) fn handle_subscribed(shard: &mut ShardState, id: RequestId, needs_permits: bool) {
     // `StartStream` waits behind the subscriptions, and a move to another node would repeat them all.
     if let Some(link) = shard.stream.get_link().filter(|_| !shard.stream.is_started()) {
         shard.upstream.record_partial_response(shard.now, link);
@@ -78,6 +79,11 @@ pub(super) fn handle_subscribed(shard: &mut ShardState, id: RequestId) {
     };
     for key in keys {
         shard.rooms.confirm_subscription(key, frontier.position);
+        if needs_permits {
+            permits::pause_room(shard, key, Pause { position: frontier.position, has_permit: false });
+        } else {
+            permits::end_pause(shard, key, frontier.position);
+        }
     }
     wake_waiting_joins(shard);
 }

@@ -11,6 +11,7 @@ mod members;
 mod movable_streams;
 mod replies;
 mod requests;
+mod restricted_links;
 mod streams;
 mod subscribers;
 mod top_level_limit;
@@ -30,7 +31,8 @@ use curlew_script::Compiler;
 use curlew_state::{AppliedRecords, EventHashes, ReportedEvent, SizeLimit, State, Version};
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{
-    Auth, CallError, Catalog, ClusterVersion, Cursor, Epoch, LogIndex, NodeName, Position, Release, Term,
+    Auth, CallError, Catalog, ClusterVersion, Cursor, Epoch, LogIndex, NodeName, Position, Release,
+    RoomAddress, Term,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -68,6 +70,10 @@ const TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS);
 pub enum RouterInput {
     /// A gateway has connected.
     LinkOpened(LinkId),
+    /// The link that has just opened has the gateway credential. It precedes the link's requests.
+    LinkRestricted(LinkId),
+    /// These rooms have left the stream of a restricted link, each once for a time that the router has added it.
+    PermitsEnded(LinkId, Vec<RoomAddress>),
     /// The handshake of an open link has named a standalone gateway and its release.
     GatewayIdentified(LinkId, NodeName, Release),
     /// A gateway's next requests.
@@ -544,6 +550,11 @@ impl StateMachine for Router {
                 outbox.respond(link, LinkResponse::Status(self.create_status(now)));
                 self.send_shapes(link, outbox);
             }
+            RouterInput::LinkRestricted(link) => {
+                self.streams.restrict_link(link);
+                self.require_permits(outbox);
+            }
+            RouterInput::PermitsEnded(link, rooms) => self.streams.unsubscribe(link, &rooms),
             RouterInput::LinkRequests(link, requests) => {
                 self.update_availability(now, outbox);
                 requests.into_iter().for_each(|request| self.handle_link_request(now, link, request, outbox));
@@ -565,7 +576,7 @@ impl StateMachine for Router {
                 refusals.into_iter().for_each(|refusal| self.confirm_refusal(now, refusal, outbox));
             }
             RouterInput::OverlayDropped => self.replies.redirect_all(outbox),
-            RouterInput::AccessChecked(results) => self.subscriptions.handle_access_results(results, outbox),
+            RouterInput::AccessChecked(results) => self.handle_access_results(results, outbox),
             RouterInput::ConfirmAccess(access) => self.confirm_access(now, access, outbox),
             RouterInput::ConfirmRefusal(id, auth) => self.confirm_watch_refusal(now, id, auth, outbox),
             RouterInput::SubscriptionsIdle(request_count) => {
@@ -587,6 +598,7 @@ impl StateMachine for Router {
                     self.streams.links().for_each(|link| self.send_shapes(link, outbox));
                 }
                 self.applied_index = index;
+                self.require_permits(outbox);
                 if previous.epoch != self.version.epoch() {
                     // An index of the previous history may be beyond the end of this one's log.
                     self.barriers.reset();

@@ -22,6 +22,7 @@ use crate::committed_log::{LogRead, LogRequest};
 use crate::driver::AdminOperation;
 use crate::query_worker::{QueryRequest, QueryWork, UnconfirmedAccess};
 use crate::route::{Route, choose_call_route, choose_join_route, choose_read_route};
+use crate::subscriptions::PermittedRead;
 use crate::{DriverInput, LinkId, Now, Outbox, Output, ReceivedMutation, ReplyAddress, SubscriptionsInput};
 
 /// The memory of the history reads that wait for the node's state. A gateway repeats those beyond it.
@@ -151,9 +152,14 @@ impl Router {
                 return self.streams.request_start(link, after);
             }
             LinkRequest::Access(request) => {
-                let Some(job) =
-                    self.subscriptions.handle_access_request(link, request, &self.version, outbox)
-                else {
+                let needs_permits = self.streams.needs_permits(link);
+                let Some(job) = self.subscriptions.handle_access_request(
+                    link,
+                    request,
+                    needs_permits,
+                    &self.version,
+                    outbox,
+                ) else {
                     return;
                 };
                 // A refused listener is told only once the frontier has reached its last event.
@@ -194,9 +200,9 @@ impl Router {
             }
             LinkRequest::RelayToLeader => return self.relay_link(link, outbox),
             LinkRequest::Subscribe { id, rooms } => {
-                return self.streams.subscribe(link, id, rooms, outbox);
+                return self.subscribe_rooms(link, id, rooms, outbox);
             }
-            LinkRequest::Unsubscribe { rooms } => return self.streams.unsubscribe(link, &rooms),
+            LinkRequest::Unsubscribe { rooms } => return self.unsubscribe_rooms(link, rooms, outbox),
             LinkRequest::ReadHistory { id, rooms, after, max_bytes } => {
                 return self.deferred_history.push(HistoryRequest::new(link, id, rooms, after, max_bytes));
             }
@@ -460,7 +466,14 @@ impl Router {
         let mut waiting_bytes = 0;
         self.deferred_history.retain(|request| {
             if self.streams.can_read_history(request.link, &self.version) {
-                self.streams.read_history(request, &self.version, outbox);
+                if self.streams.needs_permits(request.link) {
+                    let &HistoryRequest { link, id, ref rooms, after, max_bytes, .. } = request;
+                    self.streams.send_frontier(link, outbox);
+                    let read = PermittedRead { link, id, rooms: rooms.clone(), after, max_bytes };
+                    outbox.push(Output::Subscriptions(SubscriptionsInput::ReadHistory(read)));
+                } else {
+                    self.streams.read_history(request, &self.version, outbox);
+                }
                 return false;
             }
             waiting_bytes += request.size_bytes;

@@ -5,10 +5,11 @@
 //! node, a full window, a checkpoint install, a spell without a majority) it is behind, and reads
 //! the history until it is live again. So no state besides the frontier says which mode it is in.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use curlew_protocol::flow_control::{Channel, STREAM_WINDOW_BYTES, SendWindow};
 use curlew_protocol::link::{LinkResponse, RequestId};
+use curlew_protocol::permits::PermitResponse;
 use curlew_protocol::wire::{BorrowedEvent, EventList};
 use curlew_state::Version;
 use curlew_types::limits::MAX_OUTPUT_BYTES_PER_CALL;
@@ -38,6 +39,8 @@ pub(super) struct Streams {
     indexes: BTreeMap<LinkId, usize>,
     free_indexes: Vec<usize>,
     subscribers: Subscribers,
+    /// The restricted links that need no permits yet.
+    exempt_links: BTreeSet<LinkId>,
 }
 
 struct Stream {
@@ -58,6 +61,7 @@ struct Stream {
     branch: Option<Branch>,
     /// The end of the first version in that branch, until the gateway has been told.
     unsent_branch_start: Option<Cursor>,
+    needs_permits: bool,
 }
 
 enum Phase {
@@ -74,8 +78,14 @@ enum Phase {
 
 impl Streams {
     pub fn new(max_subscription_bytes: usize) -> Self {
-        let (streams, indexes, free_indexes) = Default::default();
-        Self { streams, indexes, free_indexes, subscribers: Subscribers::new(max_subscription_bytes) }
+        let (streams, indexes, free_indexes, exempt_links) = Default::default();
+        Self {
+            streams,
+            indexes,
+            free_indexes,
+            subscribers: Subscribers::new(max_subscription_bytes),
+            exempt_links,
+        }
     }
 
     pub fn open(&mut self, link: LinkId) {
@@ -84,7 +94,44 @@ impl Streams {
         self.indexes.insert(link, index);
     }
 
+    /// Records that `link` was opened with the gateway credential.
+    pub fn restrict_link(&mut self, link: LinkId) {
+        self.exempt_links.extend(self.indexes.contains_key(&link).then_some(link));
+    }
+
+    /// Ends the subscriptions of the restricted links that have needed no permits so far.
+    pub fn require_permits(&mut self, outbox: &mut Outbox) {
+        while let Some(link) = self.exempt_links.pop_first() {
+            let index = self.indexes[&link];
+            self.streams[index].needs_permits = true;
+            self.streams[index].send_frontier(link, outbox);
+            if self.subscribers.has_rooms(index) {
+                self.subscribers.remove_stream(index);
+                outbox.respond(link, LinkResponse::Permit(PermitResponse::RequiredForAll));
+            }
+        }
+    }
+
+    pub fn needs_permits(&self, link: LinkId) -> bool {
+        self.indexes.get(&link).is_some_and(|&index| self.streams[index].needs_permits)
+    }
+
+    /// Adds `rooms` to the stream of `link` if that has started, and returns the frontier after which it has them.
+    pub fn add_rooms<'a>(
+        &mut self,
+        link: LinkId,
+        rooms: impl Iterator<Item = &'a RoomAddress>,
+        outbox: &mut Outbox,
+    ) -> Option<Cursor> {
+        let index = *self.indexes.get(&link)?;
+        let Phase::Started { frontier, .. } = self.streams[index].phase else { return None };
+        self.streams[index].send_frontier(link, outbox);
+        rooms.for_each(|room| self.subscribers.insert_room(index, room));
+        Some(frontier)
+    }
+
     pub fn close(&mut self, link: LinkId) {
+        self.exempt_links.remove(&link);
         if let Some(index) = self.indexes.remove(&link) {
             self.streams[index] = Stream::new();
             self.subscribers.remove_stream(index);
@@ -271,7 +318,6 @@ impl Streams {
         let response = if after >= frontier.position {
             LinkResponse::History { id, gaps: Vec::new(), events: Vec::new(), through: after }
         } else {
-            let max_bytes = MAX_PAGE_BYTES.min(max_bytes as usize);
             let page = version.read_room_history(rooms, after, frontier.position, max_bytes);
             LinkResponse::History { id, gaps: page.gaps, events: page.events, through: page.through }
         };
@@ -283,9 +329,9 @@ impl Streams {
 pub(super) struct HistoryRequest {
     pub link: LinkId,
     pub id: RequestId,
-    rooms: Vec<RoomAddress>,
-    after: Position,
-    max_bytes: u32,
+    pub rooms: Vec<RoomAddress>,
+    pub after: Position,
+    pub max_bytes: usize,
     /// What it counts while it waits.
     pub size_bytes: usize,
 }
@@ -299,7 +345,7 @@ impl HistoryRequest {
         max_bytes: u32,
     ) -> Self {
         let size_bytes = HISTORY_READ_OVERHEAD_BYTES + rooms.iter().map(measure_room).sum::<usize>();
-        Self { link, id, rooms, after, max_bytes, size_bytes }
+        Self { link, id, rooms, after, max_bytes: MAX_PAGE_BYTES.min(max_bytes as usize), size_bytes }
     }
 }
 
@@ -329,6 +375,7 @@ impl Stream {
             is_live: false,
             branch: None,
             unsent_branch_start: None,
+            needs_permits: false,
         }
     }
 

@@ -94,12 +94,17 @@ impl SubscriptionFeed {
         &mut self,
         link: LinkId,
         request: AccessRequest,
+        needs_permits: bool,
         version: &Version,
         outbox: &mut Outbox,
     ) -> Option<AccessJob> {
         match request {
             AccessRequest::Check { id, checks, after } => {
-                let job = AccessJob { address: ReplyAddress::new(link, id), checks: Arc::from(checks) };
+                let job = AccessJob {
+                    address: ReplyAddress::new(link, id),
+                    checks: Arc::from(checks),
+                    needs_permits,
+                };
                 let end = version.cursor();
                 if end.epoch == after.epoch && end.position >= after.position && !job.checks.is_empty() {
                     self.activate(version, outbox);
@@ -115,11 +120,22 @@ impl SubscriptionFeed {
         None
     }
 
-    /// Passes on `results`, which so follow the version that they were computed on.
-    pub fn handle_access_results(&mut self, results: AccessResults, outbox: &mut Outbox) {
-        if self.checked_links.contains(&results.address.link) {
+    /// Returns whether the stream of `link` passes through the machine.
+    pub fn is_checked(&self, link: LinkId) -> bool {
+        self.checked_links.contains(&link)
+    }
+
+    /// Passes on `results`, which so follow the version that they were computed on. `frontier` is that of the link's
+    /// stream, if it needs permits.
+    pub fn handle_access_results(
+        &mut self,
+        results: AccessResults,
+        frontier: Option<Cursor>,
+        outbox: &mut Outbox,
+    ) {
+        if self.is_checked(results.address.link) {
             self.request_count += 1;
-            outbox.push(Output::Subscriptions(SubscriptionsInput::AccessChecked(results)));
+            outbox.push(Output::Subscriptions(SubscriptionsInput::AccessChecked(results, frontier)));
         }
     }
 

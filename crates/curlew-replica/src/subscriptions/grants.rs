@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_protocol::access::{AccessResponse, AccessVerdict, GrantId};
 use curlew_protocol::link::LinkResponse;
 use curlew_state::{ReadIndex, ReadSet, RecentWrites, TreeSet, Version};
-use curlew_types::Seq;
 use curlew_types::limits::ACCESS_TIME_VALIDITY_MS;
+use curlew_types::{Cursor, Seq};
 
 use super::RecordWrites;
 use crate::{AccessResults, LinkId, Outbox, ReplyAddress};
@@ -16,7 +16,7 @@ use crate::{AccessResults, LinkId, Outbox, ReplyAddress};
 /// The memory of a grant besides its reads.
 const GRANT_OVERHEAD_BYTES: usize = 192;
 /// A grant with more reads depends on the whole of each tree that it read.
-const MAX_EXACT_READ_BYTES: usize = 16 << 10;
+pub(super) const MAX_EXACT_READ_BYTES: usize = 16 << 10;
 
 type GrantKey = (LinkId, GrantId);
 
@@ -35,6 +35,19 @@ pub(super) struct Grants {
 
 fn measure_grant(reads: &ReadSet) -> usize {
     GRANT_OVERHEAD_BYTES + reads.get_size_bytes()
+}
+
+/// Returns whether an allowing verdict with `reads`, on the version at `cursor` and at `time_ms`, holds on `version`.
+pub(super) fn is_verdict_current(
+    cursor: Cursor,
+    time_ms: u64,
+    reads: &ReadSet,
+    version: &Version,
+    recent_writes: &RecentWrites,
+) -> bool {
+    cursor.epoch == version.epoch()
+        && recent_writes.is_unchanged_since(cursor.position.seq, reads)
+        && !(reads.get_inputs().has_read_time && time_ms + ACCESS_TIME_VALIDITY_MS <= version.time_ms())
 }
 
 impl Grants {
@@ -85,14 +98,12 @@ impl Grants {
         recent_writes: &RecentWrites,
         outbox: &mut Outbox,
     ) {
-        let AccessResults { address: ReplyAddress { link, id, .. }, cursor, time_ms, results } = results;
+        let AccessResults { address: ReplyAddress { link, id, .. }, cursor, time_ms, results, .. } = results;
         let (checked_seq, expires_ms) = (cursor.position.seq, time_ms + ACCESS_TIME_VALIDITY_MS);
         let mut keep_verdict = |grant, mut reads: ReadSet| {
             self.checked_trees.insert_all(reads.get_trees());
             // The gateway may hold later events already, so it must not hear `Watched` and then an earlier expiry.
-            let is_valid = cursor.epoch == version.epoch()
-                && recent_writes.is_unchanged_since(checked_seq, &reads)
-                && !(reads.get_inputs().has_read_time && expires_ms <= version.time_ms());
+            let is_valid = is_verdict_current(cursor, time_ms, &reads, version, recent_writes);
             if is_valid && reads.is_empty() {
                 AccessVerdict::Allowed
             } else if is_valid && self.size_bytes < self.max_bytes {

@@ -257,6 +257,7 @@ impl LiveQueries {
         if std::mem::take(&mut self.has_deployed) {
             self.table.check_watches(self.table.list_watches(), version);
         }
+        self.table.end_expired_watches(version);
         self.round_item_count = 0;
         if let Some(previous) = self.round_version.replace(version.clone()) {
             self.round_item_count = version.seq().0 - previous.seq().0;

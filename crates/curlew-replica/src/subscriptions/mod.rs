@@ -1,8 +1,8 @@
 //! Matches committed records against what live queries and rooms' access functions have read.
 //!
 //! The router's [`SubscriptionFeed`] passes each version to the [`Subscriptions`] machine, but only while anything is
-//! watched. The machine has two consumers: `grants` tells gateways when a listener's access may have changed, and
-//! `live_queries` has a [`WatchWorker`] run a query again. See `journal/live-queries-node.md`.
+//! watched. The machine has three consumers: `grants` tells gateways when a listener's access may have changed, `permits`
+//! filters the streams of restricted links, and `live_queries` has a [`WatchWorker`] run a query again. See `journal/live-queries-node.md`.
 
 mod budget;
 mod evaluation;
@@ -10,6 +10,7 @@ mod feed;
 mod grants;
 mod link_output;
 mod live_queries;
+mod permits;
 mod queue;
 mod rounds;
 mod watch_table;
@@ -23,11 +24,13 @@ use curlew_protocol::access::GrantId;
 use curlew_protocol::link::LinkResponse;
 use curlew_protocol::watch_link::{EvaluationId, Watch, WatchId};
 use curlew_state::{RecentWrites, State, TreeSet, Version, WrittenKeys};
-use curlew_types::{CallError, Seq};
+use curlew_types::{CallError, Cursor, RoomAddress, Seq};
 
 pub(crate) use self::feed::SubscriptionFeed;
 use self::grants::Grants;
 use self::live_queries::LiveQueries;
+use self::permits::Permits;
+pub use self::permits::PermittedRead;
 pub use self::queue::{MIN_WATCH_WORKER_COUNT, WatchQueue};
 pub use self::watch_table::WatchCounts;
 pub use self::worker::{Run, WatchWorker};
@@ -59,8 +62,12 @@ pub enum SubscriptionsInput {
     BarrierEnded(EvaluationId, bool),
     /// A watch worker has run an evaluation.
     Finished(Box<Run>),
-    /// A query worker has checked listeners' access.
-    AccessChecked(AccessResults),
+    /// A query worker has checked listeners' access. The cursor is the frontier of the link, if it needs permits.
+    AccessChecked(AccessResults, Option<Cursor>),
+    /// A restricted link gives up the permits of these rooms.
+    RemovePermits(LinkId, Vec<RoomAddress>),
+    /// A restricted link asks for a page of the history, which the current version holds through its frontier.
+    ReadHistory(PermittedRead),
     /// A link ends these grants.
     ReleaseGrants(LinkId, Vec<GrantId>),
     /// The router's responses, which must follow the notices that the preceding versions cause.
@@ -98,6 +105,7 @@ pub struct Subscriptions {
     /// The `Reserve` and `AccessChecked` inputs so far.
     request_count: u64,
     grants: Grants,
+    permits: Permits,
     live_queries: LiveQueries,
 }
 
@@ -115,12 +123,14 @@ impl Subscriptions {
             next_tick_at: Some(Duration::ZERO),
             request_count: 0,
             grants: Grants::new(config.max_watch_bytes),
+            permits: Permits::new(config.max_subscription_bytes),
             live_queries: LiveQueries::new(config.max_watch_bytes, queue),
         }
     }
 
     fn handle_writes(&mut self, now: Duration, version: Version, writes: &RecordWrites, outbox: &mut Outbox) {
         self.grants.handle_writes(self.version.seq(), &version, writes, outbox);
+        self.permits.handle_writes(self.version.seq(), &version, &writes.records, writes.deploy_seq);
         self.live_queries.handle_writes(now, writes);
         self.version = version;
         if writes.deploy_seq.is_some() {
@@ -145,6 +155,7 @@ impl Subscriptions {
     }
 
     fn replace_version(&mut self, version: Version, outbox: &mut Outbox) {
+        self.permits.end_all_witnesses(self.version.seq());
         self.version = version;
         self.clear_recent_writes();
         self.grants.clear();
@@ -166,6 +177,7 @@ impl Subscriptions {
 
     fn update_listed_trees(&mut self, now: Duration, outbox: &mut Outbox) {
         let mut trees = self.grants.take_trees();
+        trees.insert_all(self.permits.get_trees());
         trees.insert_all(self.live_queries.get_trees());
         if now < self.next_tree_release_at {
             trees.insert_all(self.listed_trees);
@@ -217,18 +229,32 @@ impl StateMachine for Subscriptions {
             SubscriptionsInput::Finished(run) => {
                 self.live_queries.handle_run(now, *run, &self.recent_writes, outbox)
             }
-            SubscriptionsInput::AccessChecked(results) => {
+            SubscriptionsInput::AccessChecked(mut results, frontier) => {
                 self.request_count += 1;
+                if let Some(frontier) = frontier {
+                    self.permits.handle_results(
+                        &mut results,
+                        frontier,
+                        &self.version,
+                        &self.recent_writes,
+                        outbox,
+                    );
+                }
                 self.grants.handle_results(results, &self.version, &self.recent_writes, outbox);
             }
+            SubscriptionsInput::RemovePermits(link, rooms) => self.permits.remove_rooms(link, &rooms),
+            SubscriptionsInput::ReadHistory(read) => self.permits.read_history(read, &self.version, outbox),
             SubscriptionsInput::ReleaseGrants(link, ids) => {
                 ids.into_iter().for_each(|id| self.grants.remove((link, id)))
             }
             SubscriptionsInput::Forward(responses) => {
-                responses.into_iter().for_each(|(link, response)| outbox.respond(link, response));
+                for (link, response) in responses {
+                    self.permits.forward_response(link, response, outbox);
+                }
             }
             SubscriptionsInput::LinkClosed(link) => {
                 self.grants.close_link(link);
+                self.permits.close_link(link);
                 self.live_queries.close_link(link);
             }
         }
@@ -237,6 +263,9 @@ impl StateMachine for Subscriptions {
     fn run_step(&mut self, Now { monotonic: now, .. }: Now, outbox: &mut Outbox) -> Option<Duration> {
         let wake_at = self.live_queries.run_step(now, &self.version, outbox);
         self.update_listed_trees(now, outbox);
+        for (link, rooms) in self.permits.take_released() {
+            outbox.push(Output::Router(RouterInput::PermitsEnded(link, rooms)));
+        }
         if self.next_tick_at.is_some_and(|tick_at| now >= tick_at) {
             self.tick(now, outbox);
         }

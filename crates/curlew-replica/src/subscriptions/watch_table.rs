@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use curlew_protocol::access::read_token_expiry_ms;
 use curlew_protocol::link::LinkResponse;
 use curlew_protocol::watch_link::{Binding, EvaluationId, Watch, WatchId, WatchResponse};
 use curlew_state::{ReadIndex, ReadSet, TreeSet, Version, WrittenKeys};
 use curlew_types::{
-    AccessDecision, CallError, GET_LAST_MUTATION_ID_PROCEDURE, ProcedureKind, RESERVED_PREFIX, Seq,
-    SystemCode,
+    AccessDecision, CallError, ClusterVersion, GET_LAST_MUTATION_ID_PROCEDURE, ProcedureKind,
+    RESERVED_PREFIX, Seq, SystemCode,
 };
 use hashbrown::{HashMap, HashSet};
 
@@ -51,6 +52,8 @@ pub struct WatchCounts {
 
 struct Watcher {
     request: Arc<Watch>,
+    /// When its token expires.
+    expires_ms: Option<u64>,
     /// The round that started it. `None` until the node has applied what it must see.
     first_round: Option<RoundStart>,
     access: Option<EvaluationId>,
@@ -72,6 +75,7 @@ struct EvaluationEntry {
 /// The order of its hash tables affects no output.
 pub(super) struct WatchTable {
     watchers: BTreeMap<WatchKey, Watcher>,
+    by_expiry: BTreeSet<(u64, WatchKey)>,
     entries: HashMap<EvaluationId, Box<EvaluationEntry>>,
     /// The evaluations that a new watch may join. One that began in a wider scope keeps that key too while it needs its
     /// own, so that further watches need not wait for a shared run to find that out.
@@ -109,6 +113,7 @@ impl WatchTable {
     pub fn new(max_bytes: usize) -> Self {
         Self {
             watchers: BTreeMap::new(),
+            by_expiry: BTreeSet::new(),
             entries: HashMap::new(),
             ids: HashMap::new(),
             last_id: EvaluationId(0),
@@ -169,8 +174,16 @@ impl WatchTable {
             self.refused_count += 1;
             return self.report_end(key, &error);
         }
-        let watcher =
-            Watcher { request, first_round: None, access: None, handler: None, retired_handler: None };
+        let expires_ms = read_token_expiry_ms(&request.auth);
+        self.by_expiry.extend(expires_ms.map(|expires_ms| (expires_ms, key)));
+        let watcher = Watcher {
+            request,
+            expires_ms,
+            first_round: None,
+            access: None,
+            handler: None,
+            retired_handler: None,
+        };
         self.watchers.insert(key, watcher);
     }
 
@@ -322,6 +335,17 @@ impl WatchTable {
         self.list_members(id, is_refused).into_iter().for_each(|key| self.end_watch(key, error));
     }
 
+    /// Ends the watches whose tokens have expired by the time of `version`, since a restricted link may never stop them.
+    /// A gateway of the first cluster version would pass that error on to a client that is about to refresh its token.
+    pub fn end_expired_watches(&mut self, version: &Version) {
+        while let Some(&(_, key)) =
+            self.by_expiry.first().filter(|(expires_ms, _)| *expires_ms <= version.time_ms())
+            && version.get_cluster_version() >= ClusterVersion::SECOND
+        {
+            self.end_watch(key, &CallError::system(SystemCode::TokenExpired, "the token has expired"));
+        }
+    }
+
     /// Ends the watches whose tokens a record after `seq` has revoked.
     pub fn check_revocations(&mut self, seq: Seq, version: &Version) {
         for revocation in version.list_revocations(seq.next()) {
@@ -381,7 +405,9 @@ impl WatchTable {
             .into_iter()
             .flatten()
             .for_each(|id| self.leave_evaluation(key, id));
-        let Watcher { request, .. } = self.watchers.remove(&key).expect("the watch was just read");
+        let Watcher { request, expires_ms, .. } =
+            self.watchers.remove(&key).expect("the watch was just read");
+        expires_ms.inspect(|&expires_ms| _ = self.by_expiry.remove(&(expires_ms, key)));
         self.budget.remove_watch(&request.auth, key, measure_watch(&request));
         true
     }

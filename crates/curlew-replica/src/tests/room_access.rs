@@ -60,8 +60,16 @@ fn run_job(
 ) -> AccessVerdict {
     let (queue, auth) =
         (QueryQueue::new(1), Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS }));
-    let check = AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through, search };
-    let job = AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: [check].into() };
+    let check = AccessCheck {
+        missing_after: None,
+        grant: GrantId(1),
+        auth: auth.clone(),
+        room: room.into(),
+        through,
+        search,
+    };
+    let job =
+        AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: [check].into(), needs_permits: false };
     let request = QueryRequest {
         work: QueryWork::Access(job),
         share: Share::Calls(room.into()),
@@ -136,6 +144,7 @@ fn a_slow_rule_runs_only_briefly_beside_other_callers_checks() {
     state.set_epoch(EPOCH, StateConfig::default());
     let (version, clock) = (deploy_source(state, &source, "", 0).publish(), Rc::default());
     let checks = [("ann", "slowestRoom"), ("bob", "scanningRoom")].map(|(subject, room)| AccessCheck {
+        missing_after: None,
         grant: GrantId(1),
         auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
         room: room.into(),
@@ -151,7 +160,8 @@ fn a_slow_rule_runs_only_briefly_beside_other_callers_checks() {
         blamed_work: &Default::default(),
         has_timed_refusal: false,
     };
-    let job = AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: checks.into() };
+    let job =
+        AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: checks.into(), needs_permits: false };
     let results = job.run(&mut evaluator, &mut Default::default()).results;
     assert!(matches!(results[..], [(_, Err(AccessVerdict::Failed)), (_, Ok(_))]));
     assert_eq!(clock.get(), Duration::from_millis(100), "the whole rule takes 900 ms");

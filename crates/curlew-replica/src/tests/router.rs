@@ -323,8 +323,14 @@ fn a_room_refusal_that_read_the_time_is_decided_after_a_barrier() {
         ("countedRoom", &renewed, (false, 0)),
     ] {
         let (auth, through) = (Arc::clone(&auth), after.position);
-        let check =
-            AccessCheck { grant: GrantId(1), auth: auth.clone(), room: room.into(), through, search: None };
+        let check = AccessCheck {
+            missing_after: None,
+            grant: GrantId(1),
+            auth: auth.clone(),
+            room: room.into(),
+            through,
+            search: None,
+        };
         let requests = [
             LinkRequest::Access(AccessRequest::Check { id: 1, checks: vec![check], after }),
             LinkRequest::Authorize { id: 1, auth, rooms: vec![room.into()], query: None, after: Some(after) },
@@ -341,6 +347,7 @@ fn a_room_refusal_that_read_the_time_is_decided_after_a_barrier() {
 fn a_check_needs_no_barrier_for_another_callers_refusal_that_read_the_time() {
     let version = create_state().publish();
     let create_check = |(id, room): (u64, &&str)| AccessCheck {
+        missing_after: None,
         grant: GrantId(id),
         auth: Arc::new(Auth { subject: Some(format!("user{id}").into()), ..Auth::ANONYMOUS }),
         room: (*room).into(),

@@ -82,9 +82,19 @@ fn work_that_gets_no_memory_is_refused_or_postponed_and_leaves_no_record() {
         },
         || {
             let (auth, through) = (create_auth(), Position::end_of(Seq(0)));
-            let check =
-                AccessCheck { grant: GrantId(1), auth, room: "largeRoom".into(), through, search: None };
-            let job = AccessJob { address: ReplyAddress::new(LinkId(1), 1), checks: [check].into() };
+            let check = AccessCheck {
+                missing_after: None,
+                grant: GrantId(1),
+                auth,
+                room: "largeRoom".into(),
+                through,
+                search: None,
+            };
+            let job = AccessJob {
+                address: ReplyAddress::new(LinkId(1), 1),
+                checks: [check].into(),
+                needs_permits: false,
+            };
             let checked =
                 evaluate_rules(&mut create_interpreter(Rc::default()).borrow_mut(), |mut evaluator| {
                     job.run(&mut evaluator, &mut Default::default())

@@ -344,6 +344,10 @@ impl World {
             Some(replica) => {
                 replica.links.insert(link_id, address);
                 self.deliver_link_input(node, RouterInput::LinkOpened(link_id));
+                // The first standalone gateway needs permits, like one with a gateway credential.
+                if address.host == self.config.member_count + 1 && address.relay.is_none() {
+                    self.deliver_link_input(node, RouterInput::LinkRestricted(link_id));
+                }
             }
             None => self.close_link_at_gateway(node, address),
         }

@@ -17,6 +17,7 @@ const STARTS_PER_INTERVAL: usize = 256;
 const START_INTERVAL: Duration = Duration::from_millis(1);
 /// The delay after a watch's first temporary refusal. It doubles with each further one.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
+const EXPIRED_TOKEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_COUNT: u8 = 7;
 const MAX_STOPS_PER_REQUEST: usize = 4_096;
 /// What a watch counts besides its name and arguments.
@@ -190,6 +191,8 @@ impl Registrations {
         let is_moving = registration.deadline.is_none() && matches!(registration.state, LinkState::Sent(_));
         let is_retried = match error.system_code()? {
             SystemCode::Unavailable => true,
+            // The connection closes with that error, unless it is suspended until it has a new token.
+            SystemCode::TokenExpired => return Some(EXPIRED_TOKEN_RETRY_DELAY),
             // The node may still count the previous id against its budgets.
             SystemCode::Overloaded | SystemCode::LimitExceeded => is_moving,
             _ => false,

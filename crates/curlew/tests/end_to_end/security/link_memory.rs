@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use curlew_node::transport::Connection;
+use curlew_node::transport::{Connection, TransportConfig, dial_gateway_link};
 use curlew_protocol::access::{
     AccessCheck, AccessRequest, AccessResponse, AccessVerdict, GrantId, MAX_CHECKS_PER_REQUEST,
 };
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
+use curlew_protocol::permits::PermitResponse;
 use curlew_protocol::wire::RequestEncoder;
 use curlew_types::{Arguments, Auth, Dialect, Payload, Position, RoomAddress, Seq};
 
@@ -100,7 +101,9 @@ fn try_join(cluster: &LocalCluster, url: &str, subject: &str, rooms: &[RoomAddre
 #[test]
 fn subscriptions_stay_within_the_memory_limit_on_an_open_link() {
     let cluster = start_small_node();
-    let mut link = Link::open(&cluster);
+    let config = TransportConfig::new("gateway".into(), read_secret(&cluster));
+    let connection = dial_gateway_link(&config, &cluster.peer_address(0).to_string()).unwrap();
+    let mut link = Link { connection, encoder: RequestEncoder::default() };
     assert!(is_within_memory_limit(&cluster), "the node exceeds its memory limit without subscriptions");
     for id in 0..EXCESS_REQUEST_COUNT {
         let request = LinkRequest::Subscribe { id, rooms: list_rooms(id) };
@@ -196,6 +199,7 @@ fn a_listener_whose_access_is_not_watched_past_the_budget_gets_events_until_it_i
     let list_grants = |id: u64| (0..MAX_CHECKS_PER_REQUEST as u64).map(move |index| GrantId(id << 8 | index));
     let check_access = |link: &mut Link, id| {
         let create_check = |grant| AccessCheck {
+            missing_after: None,
             grant,
             auth: auth.clone(),
             room: "guarded:0".into(),
@@ -314,7 +318,6 @@ fn a_message_of_many_empty_addresses_stays_within_the_memory_limit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restricted link past its budget gets the events of every room")]
 fn a_restricted_link_with_many_subscriptions_gets_no_event_of_another_room() {
     let cluster = start_small_node();
     let (mut link, admin) = (Link::open(&cluster), create_caller(&cluster, "root", "admin"));
@@ -324,16 +327,43 @@ fn a_restricted_link_with_many_subscriptions_gets_no_event_of_another_room() {
         assert!(link.send_request(LinkRequest::Subscribe { id, rooms }) && link.is_open());
     }
     let start = LinkRequest::StartStream { after: None, is_movable: false };
-    link.await_answer(start, |response| matches!(response, LinkResponse::StreamStarted { .. }).then_some(()));
+    let after = link.await_answer(start, |response| match response {
+        LinkResponse::StreamStarted { frontier } => Some(frontier),
+        _ => None,
+    });
+    let after = after.unwrap();
+    // Returns whether the node has evicted permits for those of `rooms`.
+    let request_permits = |link: &mut Link, rooms: &[RoomAddress]| {
+        let create_check = |room: &RoomAddress| AccessCheck {
+            grant: GrantId(1),
+            auth: Auth::ANONYMOUS.into(),
+            room: room.clone(),
+            through: after.position,
+            search: None,
+            missing_after: Some(after.position),
+        };
+        let checks = rooms.iter().map(create_check).collect();
+        let has_evicted = std::cell::Cell::new(false);
+        link.await_answer(LinkRequest::Access(AccessRequest::Check { id: 1, checks, after }), |response| {
+            has_evicted.set(
+                has_evicted.get() || matches!(response, LinkResponse::Permit(PermitResponse::Evicted(_))),
+            );
+            matches!(response, LinkResponse::Access(AccessResponse::Checked { .. })).then_some(())
+        });
+        has_evicted.get()
+    };
+    let rooms = Vec::from_iter((0..12).flat_map(list_rooms));
+    let eviction_count =
+        rooms.chunks(MAX_CHECKS_PER_REQUEST).filter(|rooms| request_permits(&mut link, rooms)).count();
+    assert!(eviction_count > 0 && is_within_memory_limit(&cluster));
+    request_permits(&mut link, &["feed:own".into()]);
     admin.call("postGuarded", json!({"isBan": false}));
-    admin.call("post", json!({"key": "own"}));
+    for key in ["secret", "1-1", &rooms[0][5..], "own"] {
+        admin.call("post", json!({"key": key}));
+    }
     let first_room = await_response(&mut link.connection, |response| match response {
         LinkResponse::Events { events, .. } => events.iter().next().map(|event| event.room.to_string()),
         _ => None,
     });
-    assert_eq!(
-        first_room.unwrap(),
-        "feed:own",
-        "known issue: a restricted link past its budget gets the events of every room"
-    );
+    assert_eq!(first_room.unwrap(), "feed:own");
 }

@@ -11,6 +11,7 @@ mod hostile_input;
 mod link_memory;
 mod malformed_links;
 mod outside_logins;
+mod permits;
 mod refusals;
 mod revocation;
 mod rotation;

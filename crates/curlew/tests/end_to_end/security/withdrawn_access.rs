@@ -9,7 +9,7 @@ use curlew_types::{Auth, Cursor, Payload};
 use super::gateway_credential::{dial_with_credential, send_link_request};
 use super::*;
 
-const SOURCE: &str = r#"
+pub(super) const SOURCE: &str = r#"
 export const bans = table({ subject: t.string() }, { primaryKey: "subject" });
 export const seats = table(
   { id: t.int(), subject: t.string(), isActive: t.bool() },
@@ -55,18 +55,18 @@ export const scheduleBan = mutation({
 });
 "#;
 
-fn start_application(node_count: usize) -> (LocalCluster, Caller) {
+pub(super) fn start_application(node_count: usize) -> (LocalCluster, Caller) {
     let cluster = start_empty_cluster(node_count);
     cluster.deploy(create_application(SOURCE).path()).unwrap();
     let admin = create_caller(&cluster, "root", "admin");
     (cluster, admin)
 }
 
-fn post_message(admin: &Caller, addresses: &[&str], text: &str) {
+pub(super) fn post_message(admin: &Caller, addresses: &[&str], text: &str) {
     admin.call("post", json!({"addresses": addresses, "text": text}));
 }
 
-fn join_rooms(url: &str, token: Option<&str>, rooms: &[&str]) -> Socket {
+pub(super) fn join_rooms(url: &str, token: Option<&str>, rooms: &[&str]) -> Socket {
     let mut socket = Socket::open(url, token);
     socket.read_frame("welcome");
     socket.send(json!({"join": {"id": 1, "rooms": rooms}}));
@@ -75,13 +75,13 @@ fn join_rooms(url: &str, token: Option<&str>, rooms: &[&str]) -> Socket {
 }
 
 #[track_caller]
-fn expect_message(socket: &mut Socket, room: &str, text: &str) {
+pub(super) fn expect_message(socket: &mut Socket, room: &str, text: &str) {
     let frame = socket.read_frame("events");
     assert_eq!((&frame["room"], &frame["items"][0][3]), (&json!(room), &json!(text)), "{frame}");
 }
 
 #[track_caller]
-fn expect_left(socket: &mut Socket, room: &str, code: &str) {
+pub(super) fn expect_left(socket: &mut Socket, room: &str, code: &str) {
     let frame = socket.read_frame("left");
     assert_eq!((&frame["room"], &frame["error"]["code"]), (&json!(room), &json!(code)), "{frame}");
 }
@@ -225,7 +225,7 @@ fn call_for_cursor(admin: &Caller, name: &str, arguments: Value) -> Cursor {
 }
 
 /// Posts a message to `room`, and returns the end of its record.
-fn post_for_cursor(admin: &Caller, room: &str) -> Cursor {
+pub(super) fn post_for_cursor(admin: &Caller, room: &str) -> Cursor {
     call_for_cursor(admin, "post", json!({"addresses": [room], "text": "text"}))
 }
 
@@ -257,6 +257,7 @@ fn a_late_check_allows_the_events_through_the_record_that_withdrew_access() {
     });
     let ends = ["team", "desk", "queue", "own:bob", "own:ann"].map(|room| {
         let checks = vec![AccessCheck {
+            missing_after: None,
             grant: GrantId(1),
             auth: auth.clone(),
             room: room.into(),
@@ -292,25 +293,6 @@ fn a_stream_that_continues_across_a_deploy_of_code_only_is_told_to_check_again()
         })
     });
     assert_eq!(resets, [true, false]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a gateway credential reads a room without a token")]
-fn a_gateway_credential_reads_no_room_whose_token_it_lacks() {
-    let (cluster, admin) = start_application(1);
-    let after = post_for_cursor(&admin, "lobby").position;
-    post_message(&admin, &["drivers"], "for drivers");
-    let link = &mut dial_with_credential(&cluster);
-    send_link_request(link, &LinkRequest::StartStream { after: None, is_movable: false }, |response| {
-        matches!(response, LinkResponse::StreamStarted { .. }).then_some(())
-    });
-    let request =
-        LinkRequest::ReadHistory { id: 1, rooms: vec!["drivers".into()], after, max_bytes: 1 << 16 };
-    let events = send_link_request(link, &request, |response| match response {
-        LinkResponse::History { events, .. } => Some(events),
-        _ => None,
-    });
-    assert!(events.is_empty(), "known issue: a gateway credential reads a room without a token");
 }
 
 #[test]
