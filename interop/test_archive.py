@@ -412,7 +412,7 @@ def test_every_damaged_or_missing_file_is_named_and_never_restored(ledger: Ledge
     assert_export_fails(target, "is damaged")
     for path, contents in saved_contents.items():
         path.write_bytes(contents)
-    shutil.rmtree(*directory.glob("timelines/*/parity"))
+    shutil.rmtree(logs[0].parent.with_name("parity"))
     with run_nodes(create_cluster(tmp_path / "restored", 1)) as cluster:
         for path in [*logs, base, *directory.glob("ranges/*")]:
             contents = path.read_bytes()

@@ -15,9 +15,9 @@ import requests
 import yaml
 
 from cluster import BINARY, DIRECTORY, TIMEOUT_S, choose_loopback_host, create_certificates, create_session, wait_until
+from known_issues import KnownIssueError
 from s3_server import BUCKET, run_s3_server
 from test_archive import export_items, wait_for_archive
-from test_archive_epochs import KnownIssueError
 
 ROOT = DIRECTORY.parent
 CHART = ROOT / "charts/curlew"
