@@ -31,3 +31,21 @@ Two refusals are fixed with them. `--delimiter` settles a tie between delimiters
 - With `--trailing-delimiter`, a file of one column kept `|` or `;` in its values. Its header has no delimiter, so the comma was assumed, and the
   extra cell was optional. Now such a file's rows need it, and the error names `--delimiter`.
   `a_trailing_delimiter_is_never_part_of_the_only_cell` shows it.
+
+## Rows above the header, and a column that was not ignored
+
+**Found by** a third independent model tester, of the operator's tools. Both imports ended with status 0.
+
+| It showed as | Cause | Fix |
+|---|---|---|
+| Two concatenated files, of which the second had one more column, gave 5 of 30 rows. | The widest header won, and any narrower line above it passed for a title. | The comparison of widths is gone. A line above the header is skipped only if it is one text that no delimiter splits, names no field, and cannot be a row: a required cell would be invalid. Anything else is refused, and `--header-line` settles it. |
+| `--replace --ignore-column driverId` overwrote that field from the heading `driver_id`. | Only this flag was compared exactly. | It takes any spelling, unless a heading is exact or the two names are different fields. A JSON row with only another spelling is refused. |
+
+**Rejected.** Testing the titles for a second header, as the tester proposed: a file without a header, a sheet whose header was sorted among
+its rows, and a file with another delimiter would still lose rows. Refusing every title: a line that cannot be a row has one reading.
+
+**Cost.** A title with a comma or two cells, or above columns that accept any text, now needs `--header-line`. So one title of
+`variants_give_the_clean_files_rows` changed. A misspelled `--ignore-column` that matches nothing is still no error, because one command may
+read several files.
+
+**Tests.** `a_line_above_the_header_is_skipped_only_if_it_cannot_be_data` and `an_ignored_column_may_be_spelled_like_any_heading`.

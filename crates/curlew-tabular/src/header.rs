@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, anyhow, bail, ensure};
 use curlew_types::{Column, TableSchema, Type};
 
-use crate::cell::quote_cell;
+use crate::cell::{quote_cell, write_cell};
 use crate::csv::CsvReader;
 use crate::encoding::decode_text;
 use crate::nulls::is_textual;
@@ -62,7 +62,7 @@ fn list_delimiters(options: &ReadOptions) -> impl Iterator<Item = u8> {
 }
 
 /// Makes `Driver ID`, `driver_id` and `driverId` equal.
-fn normalize_name(name: &str) -> String {
+pub fn normalize_name(name: &str) -> String {
     iter_significant_characters(name).collect::<String>().to_lowercase()
 }
 
@@ -96,7 +96,7 @@ fn is_padded(header: &Record) -> bool {
 }
 
 impl Header {
-    /// The header is the first row of `start` that names the most fields, with any delimiter.
+    /// The header is the first row of `start` that names the most fields, with any delimiter, or that of `--header-line`.
     pub fn find(start: &[u8], schema: &TableSchema, options: &ReadOptions) -> anyhow::Result<Self> {
         let mut header = if options.columns.is_empty() {
             Self::find_with_padding(start, schema, options, false)?
@@ -153,8 +153,13 @@ impl Header {
             let mut reader = CsvReader::new(start, delimiter, is_padded, options.escapes);
             let read_record =
                 || reader.read_filled_record().map_err(|error| first_error.get_or_insert(error)).ok()?;
-            let records: Vec<_> = std::iter::from_fn(read_record).take(MAX_TITLE_ROW_COUNT + 2).collect();
+            let records = std::iter::from_fn(read_record)
+                .skip_while(|(line, _)| options.header_line.is_some_and(|first_line| *line < first_line));
+            let records: Vec<_> = records.take(MAX_TITLE_ROW_COUNT + 2).collect();
             for (index, (line, record)) in records.iter().enumerate().take(MAX_TITLE_ROW_COUNT + 1) {
+                if options.header_line.is_some_and(|header_line| *line != header_line) {
+                    break;
+                }
                 let texts = record.iter_cells().filter_map(|cell| str::from_utf8(cell.bytes).ok());
                 let names = BTreeSet::from_iter(
                     texts.filter_map(|text| Some(&find_columns(schema, text).first()?.name)),
@@ -168,18 +173,13 @@ impl Header {
         let Some((delimiter, records, index)) = best else {
             let names = list_field_names(schema.columns());
             let message = format!(
-                "line 1: the file has no header row that names the fields of {}: {names}; add one, or pass --columns",
+                "line {}: the file has no header row that names the fields of {}: {names}; add one, or pass --columns",
+                options.header_line.unwrap_or(1),
                 schema.name
             );
             return Err(first_error.map_or(anyhow!(message.clone()), |error| error.context(message)));
         };
         let (titles, (line, record)) = (&records[..index], records[index].clone());
-        let min_data_cell_count = record.count_filled_cells().max(3);
-        if let Some((title_line, _)) =
-            titles.iter().find(|(_, title)| title.count_filled_cells() >= min_data_cell_count)
-        {
-            bail!("line {title_line}: it has as many cells as a row, but is above the header in line {line}");
-        }
         let is_quoted = record.iter_cells().all(|cell| cell.is_literal);
         let omits_first_heading =
             is_quoted && records.get(index + 1).is_some_and(|(_, row)| has_row_name(row, &record));
@@ -190,12 +190,20 @@ impl Header {
         let headings =
             names.collect::<Result<_, _>>().and_then(|names| resolve_headings(names, schema, options));
         let headings = headings.with_context(|| format!("line {line}"))?;
+        if let Some((other_line, _)) =
+            titles.iter().find(|(_, title)| !is_title(title, &headings, schema, options))
+        {
+            bail!(
+                "line {other_line}: it may be a row or another header, but is above the header in line {line}; import \
+                 concatenated files one by one, or pass --header-line {line} to skip every line above the header"
+            );
+        }
         Ok(Self {
             delimiter,
             is_padded,
             is_quoted,
             line,
-            has_title: !titles.is_empty(),
+            has_title: !titles.is_empty() || options.header_line > Some(1),
             record,
             headings,
             ..Self::default()
@@ -298,6 +306,38 @@ impl Header {
     }
 }
 
+/// Returns whether `record` is a single text that is neither a heading nor a row under `headings`, with any delimiter.
+fn is_title(record: &Record, headings: &[Heading], schema: &TableSchema, options: &ReadOptions) -> bool {
+    let text = String::from_utf8_lossy(&record.bytes);
+    if text.strip_prefix("sep=").is_some_and(|delimiter| delimiter.len() <= 1) {
+        return true;
+    }
+    let has_invalid_cell = headings.iter().enumerate().any(|(index, heading)| {
+        let Heading::Field(Column { value_type, .. }) = heading else { return false };
+        let is_filled = record.iter_cells().nth(index).is_some_and(|cell| !cell.is_blank());
+        let cell = if is_filled { &*text } else { "" };
+        value_type.get_missing_value().is_none()
+            && (is_filled || *value_type != Type::Serial)
+            && write_cell(value_type, cell, options, &mut Vec::new()).is_err()
+    });
+    has_invalid_cell
+        && record.count_filled_cells() == 1
+        && !text.contains([',', ';', '\t', '|'])
+        && find_columns(schema, &text).is_empty()
+}
+
+/// Returns whether `--ignore-column name` means `heading`, which is one of `headings`. An exact spelling has precedence.
+fn matches_heading(name: &str, heading: &str, headings: &[&str], schema: &TableSchema) -> bool {
+    if headings.iter().any(|other| other.trim() == name.trim()) {
+        return heading.trim() == name.trim();
+    }
+    let normalized = normalize_name(name);
+    let (named_columns, columns) = (find_columns(schema, name), find_columns(schema, heading));
+    !normalized.is_empty()
+        && normalized == normalize_name(heading)
+        && (columns.is_empty() || columns.iter().any(|column| named_columns.contains(column)))
+}
+
 /// Returns whether `row` starts with a quoted cell that `header` has no heading for, as R's `write.table` writes it.
 fn has_row_name(row: &Record, header: &Record) -> bool {
     let cells: Vec<_> = row.iter_cells().collect();
@@ -317,10 +357,11 @@ fn resolve_headings<'a>(
         names[0] = field;
     }
     let (mut headings, mut columns) = (Vec::new(), Vec::new());
-    for text in names {
+    for &text in &names {
         let quoted = quote_cell(text.trim());
+        let is_ignored = options.ignore_column.iter().any(|name| matches_heading(name, text, &names, schema));
         headings.push(match find_columns(schema, text)[..] {
-            _ if options.is_ignored(text) => Heading::Ignored,
+            _ if is_ignored => Heading::Ignored,
             [] if text.trim().is_empty() => Heading::Empty,
             [] => bail!(
                 "the heading {quoted} is no field of {}, which has {}; rename it, or pass --ignore-column",

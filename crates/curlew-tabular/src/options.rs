@@ -54,6 +54,9 @@ pub struct ReadOptions {
     /// The headings of a CSV file that has no header
     #[arg(long, value_name = "HEADING,...", value_delimiter = ',')]
     pub columns: Vec<String>,
+    /// The line of a CSV file's header; all lines above it are skipped
+    #[arg(long, value_name = "LINE", conflicts_with = "columns", value_parser = clap::value_parser!(u64).range(1..))]
+    pub header_line: Option<u64>,
     /// Read a first CSV column without a heading, such as R's row names or pandas' index, into this field
     #[arg(long, value_name = "FIELD")]
     pub row_names: Option<String>,
@@ -93,9 +96,5 @@ impl ReadOptions {
 
     pub(crate) fn has_backslash_escapes(&self) -> bool {
         matches!(self.escapes, Some(Escapes::Backslashes | Escapes::Both))
-    }
-
-    pub(crate) fn is_ignored(&self, heading: &str) -> bool {
-        self.ignore_column.iter().any(|ignored| ignored.trim() == heading.trim())
     }
 }

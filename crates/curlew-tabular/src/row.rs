@@ -7,7 +7,7 @@ use curlew_types::{Column, Payload, Type};
 use crate::bytes::convert_to_base64;
 use crate::cell::{quote_cell, write_cell};
 use crate::encoding::decode_text;
-use crate::header::{Header, Heading, UNQUOTED_FILE_DELIMITERS};
+use crate::header::{Header, Heading, UNQUOTED_FILE_DELIMITERS, normalize_name};
 use crate::nulls::{MARKERS, Meaning, NullRules};
 use crate::observations::{ESCAPES_ADVICE, Observations};
 use crate::options::ReadOptions;
@@ -61,7 +61,22 @@ impl RowDecoder {
             output.extend_from_slice(&value.0);
         } else {
             let mut fields = msgpack::list_fields(&value.0).context("expected a JSON object")?;
-            fields.retain(|(name, _)| !self.options.is_ignored(name));
+            let ignored_names = self.options.ignore_column.iter().map(|name| name.trim());
+            let is_ignored = |name: &str| ignored_names.clone().any(|ignored| ignored == name.trim());
+            // Each row has its own fields, so a similar name may be a misspelling or another field.
+            for ignored in ignored_names.clone() {
+                let normalized = normalize_name(ignored);
+                if !fields.iter().any(|(name, _)| name.trim() == ignored)
+                    && let Some((name, _)) = fields
+                        .iter()
+                        .find(|(name, _)| !is_ignored(name) && normalize_name(name) == normalized)
+                {
+                    bail!(
+                        "--ignore-column {ignored:?} may mean the field {name:?}; a JSON field needs its exact name"
+                    );
+                }
+            }
+            fields.retain(|(name, _)| !is_ignored(name));
             msgpack::write_fields(output, fields);
         }
         Ok(())

@@ -91,7 +91,7 @@ async fn variants_give_the_clean_files_rows() {
         CLEAN_CSV.replace('\n', ",,\n"),
         CLEAN_CSV.replace("id,driverName,rate,isActive", " ID , Driver Name,RATE,is_active"),
         CLEAN_CSV.replace("true", " TRUE").replace("\n1,", "\n1.0,"),
-        format!("Drivers, by id\nid\n\n{CLEAN_CSV}"),
+        format!("Drivers by id\n,2030,,,\n\n{CLEAN_CSV}"),
         format!("sep=;\n{}", replace_delimiter(";")),
         replace_delimiter("\t"),
         CLEAN_CSV.replace('\n', ",Remarks\n"),
@@ -135,7 +135,7 @@ async fn an_ambiguous_file_is_refused_with_its_line_and_cause() {
         (append_row("4,a,1,1,\"[]"), "line 7: a quote is never closed"),
         (append_row("2,a,1,1,"), "line 7: line 3 has the same primary key"),
         (append_row(CLEAN_CSV), "line 7: it repeats the header of line 1"),
-        (format!("0,a,1,1,[]\n{CLEAN_CSV}"), "line 1: it has as many cells as a row"),
+        (format!("0,a,1,1,[]\n{CLEAN_CSV}"), "line 1: it may be a row or another header"),
         (CLEAN_CSV.replace("tags", "labels"), "line 1: the heading \"labels\" is no field of drivers"),
         (CLEAN_CSV.replace("tags", "Rate"), "line 1: two columns have the heading \"Rate\""),
         (CLEAN_CSV.replace("tags", ""), "line 2: column 5 has the value"),
@@ -464,4 +464,50 @@ async fn a_flag_settles_hexadecimal_text_and_a_tie_between_delimiters() {
         (&bytes, "value\n00FF", &["--bytes=base64"], r#"["00FF"]"#),
     ])
     .await;
+}
+
+#[tokio::test]
+async fn a_line_above_the_header_is_skipped_only_if_it_cannot_be_data() {
+    let [string, int] = ["string", "int"].map(|name| json!(name));
+    let error = "line 1: it may be a row or another header";
+    check_cases(&[
+        (&string, "value\na\nid,value\n2,b", &[], error),
+        (&int, "value\n1\nid,value\n2,3", &[], error),
+        (&string, "1,a\nid,value\n2,b", &[], error),
+        (&string, "1;a\nid,value\n2,b", &[], error),
+        (&string, ",a\nid,value\n2,b", &[], error),
+        (&int, ",1\nid,value\n2,3", &[], error),
+        (&string, "a\nvalue\nz", &[], error),
+        (&string, "Sales 2030,\nid,value\n2,b", &[], r#"["b"]"#),
+        (&int, "Sales 2030\nvalue\n3", &[], "[3]"),
+        (&string, "Sales, by id\nid,value\n\nvalue\nz", &["--header-line=4"], r#"["z"]"#),
+        (&string, &format!("{}value\nz", "a\n".repeat(40)), &["--header-line=41"], r#"["z"]"#),
+        (&string, "a\nb\nvalue\nz", &["--header-line=2"], "line 2: the file has no header row"),
+    ])
+    .await;
+    let text = format!("id,driverName,rate,isActive\n7,Ann,1,1\n{CLEAN_CSV}");
+    assert!(read_rows(text, Format::Csv, false).await.unwrap_err().contains("--header-line 3"));
+}
+
+#[tokio::test]
+async fn an_ignored_column_may_be_spelled_like_any_heading() {
+    let text_type = json!({ "nullable": "string" });
+    check_cases(&[
+        (&text_type, "id,Va_lue\n1,a", &["--ignore-column=value"], "[null]"),
+        (&text_type, "value,Fax No\na,1", &["--ignore-column=faxNo"], r#"["a"]"#),
+        (&text_type, "Value,value\na,b", &["--ignore-column=Value"], r#"["b"]"#),
+    ])
+    .await;
+    let read_ignoring = async |name: &str, text: &str, format| {
+        let schema = create_table(json!([{ "name": "id", "type": "int" },
+            { "name": "vanId", "type": text_type }, { "name": "van_id", "type": text_type }]));
+        let options = ReadOptions { ignore_column: vec![name.into()], ..ReadOptions::default() };
+        read_table(schema, text.into(), format, options).await
+    };
+    let rows = read_ignoring("van_id", "id,vanId\n1,a", Format::Csv).await.unwrap();
+    assert_eq!(rows, [r#"{"id":1,"vanId":"a","van_id":null}"#]);
+    let error = read_ignoring("Van ID", r#"{"id":1,"vanId":"a"}"#, Format::Jsonl).await.unwrap_err();
+    assert!(error.starts_with(r#"line 1: --ignore-column "Van ID" may mean the field "vanId""#), "{error}");
+    let text = r#"{"id":1,"vanId":"a","van_id":"b"}"#;
+    assert_eq!(read_ignoring("van_id", text, Format::Jsonl).await, Ok(rows));
 }
