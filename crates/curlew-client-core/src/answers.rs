@@ -184,7 +184,7 @@ impl ClientCore {
         self.epoch = epoch;
         self.save_identity();
         self.session = SessionId(self.rng.random());
-        self.newest_cursor = None;
+        (self.newest_cursor, self.gap_seq) = (None, Seq(0));
     }
 
     fn schedule_token_refresh(&mut self, now: Duration, expires_ms: Option<u64>) {
@@ -344,8 +344,10 @@ impl ClientCore {
     fn handle_gap(&mut self, rooms: Vec<RoomAddress>, reason: GapReason, seq: Seq) {
         if reason == GapReason::UnknownCursor {
             // Every read after that cursor would be refused, the reload included.
-            self.newest_cursor = None;
+            (self.newest_cursor, self.gap_seq) = (None, Seq(0));
         }
+        self.gap_seq = self.gap_seq.max(seq);
+        self.rooms.record_gap(&rooms, seq);
         let mut rooms_by_subscription = BTreeMap::<RequestId, Vec<RoomAddress>>::new();
         for room in rooms {
             for &id in self.rooms.get_subscribers(&room) {

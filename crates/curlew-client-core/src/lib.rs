@@ -24,7 +24,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use curlew_protocol::frame::{ClientFrame, Features, PROTOCOL_VERSION};
-use curlew_types::{Branch, CallError, Cursor, Epoch, Event, NodeName, RoomAddress, SessionId, SystemCode};
+use curlew_types::{
+    Branch, CallError, Cursor, Epoch, Event, NodeName, RoomAddress, Seq, SessionId, SystemCode,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -137,6 +139,8 @@ pub struct ClientCore {
     newest_cursor: Option<Cursor>,
     /// Whether an earlier client may have seen a newer cursor. Reads have no `after` until a query is answered.
     needs_read_barrier: bool,
+    /// The end of the newest gap of `epoch`. Reads have no `after` until `newest_cursor` has reached it.
+    gap_seq: Seq,
     /// The failures that wait for the deletion of their saved mutations.
     unsaved_failures: Vec<(RequestId, CallError)>,
     /// The wall clock less the monotonic one, at the last check.
@@ -187,6 +191,7 @@ impl ClientCore {
             open_record: Vec::new(),
             newest_cursor: None,
             needs_read_barrier: false,
+            gap_seq: Seq(0),
             unsaved_failures: Vec::new(),
             wall_clock_offset: None,
             ignored_event_count: 0,
@@ -480,7 +485,9 @@ impl ClientCore {
             session: self.session,
             epoch: self.epoch,
             cluster_time_ms: connection.estimate_cluster_time_ms(now),
-            after: self.newest_cursor.filter(|_| !self.needs_read_barrier),
+            after: self
+                .newest_cursor
+                .filter(|cursor| !self.needs_read_barrier && cursor.position.seq >= self.gap_seq),
             is_resuming: connection.resume != Resume::Done,
         };
         self.requests.prepare_first_sends(&context);

@@ -39,7 +39,7 @@ impl ClientCore {
     fn deliver_event(&mut self, Event { position, room, name, data }: Event) {
         let cursor = Cursor { epoch: self.epoch, position, branch: self.branch };
         self.advance_stream(cursor);
-        let ids = self.rooms.get_subscribers(&room);
+        let Some(ids) = self.rooms.get_recipients(&room, position.seq) else { return };
         self.ignored_event_count += u64::from(ids.is_empty());
         let item = SubscriptionItem::Event(RoomEvent { room, name, data, cursor, is_record_end: true });
         let items = ids.iter().zip(std::iter::repeat_n(item, ids.len()));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_types::RoomAddress;
+use curlew_types::{RoomAddress, Seq};
 
 use super::RequestId;
 
@@ -15,6 +15,8 @@ struct Room {
     pin_count: u32,
     /// Whether the node has the connection in the room.
     is_member: bool,
+    /// The last record that this connection's gap notices have covered.
+    gap_seq: Option<Seq>,
 }
 
 #[derive(Default)]
@@ -54,8 +56,23 @@ impl Rooms {
 
     /// Starts a subscription to `addresses`, which are pinned.
     pub(crate) fn add_subscription(&mut self, id: RequestId, addresses: Vec<RoomAddress>) {
-        self.update_rooms(&addresses, |room| room.subscribers.push(id));
+        self.update_rooms(&addresses, |room| {
+            room.subscribers.push(id);
+            // This subscription has had no notice.
+            room.gap_seq = None;
+        });
         self.subscriptions.insert(id, addresses);
+    }
+
+    pub(crate) fn record_gap(&mut self, addresses: &[RoomAddress], seq: Seq) {
+        self.update_rooms(addresses, |room| room.gap_seq = Some(seq));
+    }
+
+    /// Returns the subscriptions that get a room's events of record `seq`, or `None` if a gap notice has replaced
+    /// those events, of which only a part may arrive.
+    pub(crate) fn get_recipients(&self, address: &str, seq: Seq) -> Option<&[RequestId]> {
+        let Some(room) = self.rooms.get(address) else { return Some(&[]) };
+        (room.gap_seq < Some(seq)).then_some(&room.subscribers)
     }
 
     /// Ends a subscription, and returns the rooms to leave.
@@ -85,6 +102,7 @@ impl Rooms {
     pub(crate) fn reset_connection(&mut self) {
         self.rooms.retain(|_, room| {
             room.pin_count = 0;
+            room.gap_seq = None;
             room.is_member = false;
             !room.subscribers.is_empty()
         });

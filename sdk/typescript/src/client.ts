@@ -88,6 +88,8 @@ export class CurlewClient {
    * of them is answered, so they include everything that has committed.
    */
   private needsReadBarrier = false;
+  /** The end of the newest gap of `epoch`. Reads have no `after` until `newestPosition` has reached it. */
+  private gapSeq = 0;
   /** The last resume of the connection, until one is accepted. */
   private resume: { id: number; failureCount: number } | undefined;
   private readonly resumeTimer = new Timer();
@@ -394,11 +396,12 @@ export class CurlewClient {
 
   private flushRequests(): void {
     if (!this.transport.acceptsRequests || this.isWelcoming) return;
+    const position = this.needsReadBarrier ? undefined : this.newestPosition;
     const frames = this.requests.takeFrames({
       session: this.session,
       epoch: this.epoch,
       clusterTimeMs: this.transport.estimateClusterTimeMs(),
-      after: this.needsReadBarrier ? null : (this.newestPosition?.cursor ?? null),
+      after: position && position.seq >= this.gapSeq ? position.cursor : null,
       resumeId: this.resume?.id,
       holdsMutations: this.persistence?.holdsMutations ?? false,
     });
@@ -462,7 +465,7 @@ export class CurlewClient {
     const oldSession = this.session;
     if (epoch !== this.seenEpoch) this.persistence?.scheduleSave();
     this.epoch = this.seenEpoch = epoch;
-    this.newestPosition = undefined;
+    [this.newestPosition, this.gapSeq] = [undefined, 0];
     if (!isFirstEpoch) this.session = createSessionId();
     this.abandonMutationsOfOtherEpochs();
     for (const { body } of this.requests.listRequests())
@@ -529,6 +532,7 @@ export class CurlewClient {
       if (this.records.finishRecord()) this.handleJoined(joined);
       this.flushRequests();
     } else if (gap) {
+      this.rooms.recordGap(gap);
       this.handleGap(gap);
     } else if (left) {
       this.evictRooms([left.room], new CurlewError(left.error));
@@ -547,6 +551,7 @@ export class CurlewClient {
       if (this.currentState.status === "closed" && !this.persistence) return false;
       const cursor = `${this.epoch}-${seq}-${index}${this.branchSuffix}`;
       this.advanceStream({ seq, cursor });
+      if (this.rooms.isInGap(room, seq)) continue;
       for (const subscriber of this.rooms.listSubscribers(room)) {
         recipients.add(subscriber);
         this.notifySubscriber(subscriber, (listener) =>
@@ -640,7 +645,8 @@ export class CurlewClient {
 
   private handleGap({ rooms, reason, seq }: Gap): void {
     // Every read after that position would be refused, the reload included.
-    if (reason === "unknown_cursor") this.newestPosition = undefined;
+    if (reason === "unknown_cursor") [this.newestPosition, this.gapSeq] = [undefined, 0];
+    this.gapSeq = Math.max(this.gapSeq, seq);
     const gaps = new Map<Subscriber, Gap>();
     for (const room of rooms) {
       for (const subscriber of this.rooms.listSubscribers(room)) {

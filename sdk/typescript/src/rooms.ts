@@ -73,6 +73,8 @@ interface Room {
   pinCount: number;
   /** Whether the node has the connection in the room. */
   isMember: boolean;
+  /** The last record that this connection's gap notices have covered, or 0. */
+  gapSeq: number;
 }
 
 export class Rooms {
@@ -117,7 +119,23 @@ export class Rooms {
   }
 
   addSubscriber(subscriber: Subscriber): void {
-    for (const address of subscriber.rooms) this.openRoom(address).subscribers.add(subscriber);
+    for (const address of subscriber.rooms) {
+      const room = this.openRoom(address);
+      room.subscribers.add(subscriber);
+      // This subscriber has had no notice.
+      room.gapSeq = 0;
+    }
+  }
+
+  recordGap({ rooms, seq }: Gap): void {
+    this.updateRooms(rooms, (room) => {
+      room.gapSeq = seq;
+    });
+  }
+
+  /** Returns whether a gap notice has replaced the room's events of record `seq`, of which only a part may arrive. */
+  isInGap(address: string, seq: number): boolean {
+    return seq <= (this.rooms.get(address)?.gapSeq ?? 0);
   }
 
   removeSubscriber(subscriber: Subscriber): void {
@@ -139,13 +157,18 @@ export class Rooms {
   resetConnection(): void {
     this.pins.clear();
     this.updateRooms(this.listAddresses(), (room) => {
-      room.pinCount = 0;
+      room.pinCount = room.gapSeq = 0;
       room.isMember = false;
     });
   }
 
   private openRoom(address: string): Room {
-    const room = this.rooms.get(address) ?? { subscribers: new Set(), pinCount: 0, isMember: false };
+    const room = this.rooms.get(address) ?? {
+      subscribers: new Set(),
+      pinCount: 0,
+      isMember: false,
+      gapSeq: 0,
+    };
     this.rooms.set(address, room);
     return room;
   }

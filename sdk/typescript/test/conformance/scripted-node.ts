@@ -11,6 +11,7 @@ export interface ReceivedCall {
   id: number;
   name: string;
   previous?: number;
+  after?: string | null;
   receivedAtMs: number;
 }
 

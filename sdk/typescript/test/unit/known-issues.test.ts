@@ -3,7 +3,7 @@
 import { describe, expect, test, vi } from "vitest";
 import { LiveList, type QueryCall } from "../../src/index.ts";
 import { expectKnownIssue } from "../known-issue.ts";
-import { CLUSTER_TIME_MS, createPosition, Harness, settleCall } from "./harness.ts";
+import { createPosition, settleCall } from "./harness.ts";
 import { LiveHarness } from "./live-harness.ts";
 import { commitNames, startAnn, TestStorage } from "./saved-state.ts";
 
@@ -62,19 +62,6 @@ describe("known issue", () => {
     if (!Object.isFrozen(result)) result.reverse();
     const { committedResult } = second.getSnapshot();
     expectKnownIssue(() => expect(committedResult).toEqual([1, 2]));
-  });
-
-  test("no part of a record that a gap covers follows the gap notice", async () => {
-    const harness = new Harness();
-    const socket = await harness.acceptConnection();
-    const { log } = harness.joinRooms(["a"], { onRecordEnd: () => log.push("end") });
-    socket.deliverFrame({ joined: { id: 1, ...createPosition(10) } });
-    socket.deliverEvent("a", 11);
-    socket.deliverFrame({ gap: { rooms: ["a"], reason: "expired", ...createPosition(20) } });
-    socket.deliverFrame({ events: { room: "a", items: [[20, 3, "changed", null]] } });
-    socket.deliverFrame({ heartbeat: { timeMs: CLUSTER_TIME_MS, ...createPosition(21) } });
-    expect(log).toContain("gap a expired");
-    expectKnownIssue(() => expect(log.at(-1)).toBe("gap a expired"));
   });
 
   test("a mutation with retry: false does not run after a later one that another client adopted", async () => {
