@@ -7,7 +7,7 @@ use curlew_protocol::presence::{ListId, PresenceChange, PresenceReport, Presence
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{BatchId, Overlay, State};
 use curlew_types::internal_calls::{PresenceArguments, SetPresenceArguments, encode_arguments};
-use curlew_types::{Auth, CallError, CallResult, SystemCode};
+use curlew_types::{Auth, CallError, CallResult, Payload, SystemCode};
 
 use super::presence::{PresenceCall, PresenceTracker};
 use crate::LinkId;
@@ -378,4 +378,33 @@ fn a_list_that_is_still_arriving_extends_the_grace_period_by_up_to_ten_minutes()
         fixture.disconnect_subject(1, "bob");
     };
     assert_eq!(measure_offline_delay(send_reports), Some(10));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a presence that is dropped for good runs no onOffline")]
+fn a_subject_of_a_dropped_presence_gets_its_offline_callback() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.deploy_presences(&[]);
+    assert_eq!(
+        fixture.run_tracker(120),
+        ["drivers.onOffline"],
+        "known issue: a presence that is dropped for good runs no onOffline"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a listing outlasts the token that it was verified with")]
+fn a_gateway_credential_keeps_no_subject_online_a_day_after_its_token_has_expired() {
+    let mut fixture = Fixture::new();
+    // Only a token that the node has verified for such a gateway has claims here.
+    let claims = Payload::from_json(format!(r#"{{"exp": {}}}"#, START_MS / 1000 + 60)).unwrap();
+    let auth = Auth { subject: Some("ann".into()), roles: vec!["driver".into()], claims, ..Auth::ANONYMOUS };
+    fixture.report_change(1, PresenceChange::Connected(Arc::new(auth)));
+    assert_eq!(fixture.run_tracker(1), ["drivers.onOnline"]);
+    fixture.now += Duration::from_secs(24 * 3600);
+    assert_eq!(
+        fixture.run_tracker(120),
+        ["drivers.onOffline"],
+        "known issue: a listing outlasts the token that it was verified with"
+    );
 }

@@ -7,6 +7,7 @@ use curlew_protocol::presence::MAX_CHANGES_PER_REPORT;
 use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
 
 use super::*;
+use crate::deploys::deploy_source;
 use crate::security::{Socket, start_restricted_gateway};
 
 #[test]
@@ -105,4 +106,34 @@ fn a_full_report_of_tokens_with_many_roles_fits_a_restricted_link() {
     wait_until("every subject is online", || {
         run_command(&cluster, &["log"]).matches("driverPresence.onOnline").count() == MAX_CHANGES_PER_REPORT
     });
+}
+
+#[test]
+fn callbacks_follow_a_subject_through_a_rename_and_its_rollback() {
+    const SOURCE: &str = r#"
+        import { presence } from "@curlew/server";
+        export const lobby = room({ key: null, access: "public" });
+        export const runs = table({ id: t.serial(), name: t.string() }, { primaryKey: "id" });
+        export const listRuns = query({ handler: (ctx) => ctx.db.scan(runs).map((run) => run.name) });
+        const recordRun = (name: string) => (ctx) => ctx.db.insert(runs, { name });
+        export const NAME = presence({ graceMs: 0, onOnline: recordRun("+NAME"), onOffline: recordRun("-NAME") });"#;
+    let cluster = start_empty_cluster(1);
+    let admin = create_caller(&cluster, "admin", "admin");
+    let wait_for_runs = |count: usize| {
+        wait_until("the callback has run", || {
+            admin.call("listRuns", json!({})).as_array().unwrap().len() >= count
+        })
+    };
+    let connect = || create_caller(&cluster, "ann", "driver").open_events("room=lobby", &[]).unwrap();
+    deploy_source(&cluster, &SOURCE.replace("NAME", "drivers"), &[]).unwrap();
+    let stream = connect();
+    wait_for_runs(1);
+    deploy_source(&cluster, &SOURCE.replace("NAME", "couriers"), &[]).unwrap();
+    wait_for_runs(2);
+    drop(stream);
+    wait_for_runs(3);
+    run_command(&cluster, &["deploy", "--rollback"]);
+    let _stream = connect();
+    wait_for_runs(4);
+    assert_eq!(admin.call("listRuns", json!({})), json!(["+drivers", "+couriers", "-couriers", "+drivers"]));
 }
