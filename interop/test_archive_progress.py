@@ -38,12 +38,16 @@ def has_record(target: str, seq: int) -> bool:
     return any(timeline["bases"] and timeline["end"]["seq"] >= seq for timeline in list_timelines(target))
 
 
+def add_three_bases(ledger: Ledger, target: str) -> None:
+    for _ in range(3):
+        ledger.put_item()
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+
+
 def test_a_full_archive_is_pruned(tmp_path: Path) -> None:
     target, faults = str(tmp_path / "archive"), FaultLibrary(tmp_path / "faults")
     with run_plain_ledger(tmp_path) as ledger:
-        for _ in range(3):
-            ledger.put_item()
-            ledger.cluster.run_command("backup", target, "--retain=1h")
+        add_three_bases(ledger, target)
         time.sleep(2.1)
         ledger.put_item()
         assert count_bases(target) == 3
@@ -57,9 +61,7 @@ def test_a_full_archive_is_pruned(tmp_path: Path) -> None:
 def test_a_follower_prunes_a_full_archive(tmp_path: Path) -> None:
     target, faults = str(tmp_path / "archive"), FaultLibrary(tmp_path / "faults")
     with run_plain_ledger(tmp_path) as ledger:
-        for _ in range(3):
-            ledger.put_item()
-            ledger.cluster.run_command("backup", target, "--retain=1h")
+        add_three_bases(ledger, target)
         seq = ledger.put_item()
         faults.set_fault("full_disk_pattern", "*/archive/@(ranges|timelines)/*")
         with faults.preload_library(), follow_cluster(ledger.cluster, target, "--retain=2s"):

@@ -17,6 +17,7 @@ mod deploy;
 mod encoding;
 mod failed_tasks;
 mod history;
+mod legacy_recoveries;
 mod loader;
 mod log_formatter;
 mod log_schemas;

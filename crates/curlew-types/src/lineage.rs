@@ -35,6 +35,12 @@ impl Lineage {
         epoch == self.epoch || self.retired_epochs.contains(&epoch)
     }
 
+    /// Returns whether a release without cluster tags has recovered the cluster, and so started two of its epochs.
+    pub fn has_untagged_recovery(&self) -> bool {
+        let epochs = self.retired_epochs.iter().chain([&self.epoch]);
+        epochs.filter(|epoch| (epoch.0 ^ self.cluster_id) & CLUSTER_TAG_MASK != 0).nth(1).is_some()
+    }
+
     /// Checks that a client that has seen `epoch` may be served in the current epoch.
     ///
     /// # Errors

@@ -283,6 +283,9 @@ impl Executor {
             DeployAdvance::Idle => {}
             advance => return advance == DeployAdvance::Recorded,
         }
+        if overlay.commit_legacy_serial_skip(time_ms) {
+            return true;
+        }
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);
         } else if let Some(limit) = self.size_limit.take() {
