@@ -19,7 +19,7 @@ A log was either whole or worthless, and was read only from the marker's first s
 |---|---|
 | A start | It restarts the replay after damaged segments if the checkpoint covers the new start. The sync count and the state are then complete, so the node keeps its id. A read error is never skipped. Without a checkpoint that covers them, it loads retired segments, and the retention spares those until the next checkpoint. |
 | A damaged node | It loads the entries that continue its checkpoint (`wal/salvage.rs`). They equal an older copy of the disk, which consensus already handles: no valid id, but a log that a recovery can continue. |
-| `recover` | Each member reports the last intact entry on its disk. If the chosen log lacks it, the command is refused, and names the member. `--from` overrides that, and the files are kept. |
+| `recover` | Each member reports the last intact entry on its disk. If the chosen log lacks it, the command is refused, and names the member. `--skip-damaged` overrides that, and the files are kept. |
 | `export --data-dir` | It applies the entries that continue the checkpoint. |
 | `log --data-dir` | It prints every intact record, with the catalogs from the log and from the checkpoint's one file that holds them. Without a manifest it recognizes that file by its contents. |
 
@@ -32,11 +32,11 @@ destroys the frames after the damage, and after a crash would look like an intac
 
 ## What it costs
 
-- A `recover` that used to succeed may need `--from`.
+- A `recover` that used to succeed may need `--skip-damaged`.
 - A damaged node holds all entries after its checkpoint in memory, and writes them to its new log in one frame.
 - A crash during that write leaves those entries only in the kept files, and a repeated `recover` continues without them.
 - Damage in the segment that holds the checkpoint's last entry still costs the node its id, so a sole node then needs `recover`.
-- If the one range file with the catalogs is damaged too, `log --data-dir` cannot name the fields of rows whose deploy has left the log.
+- If the one range file with the catalogs is damaged too, `log --data-dir` cannot name the tables and fields of rows whose deploy has left the log.
 
 ## Tests
 
@@ -60,4 +60,4 @@ Reading found one gap in the new refusal. It compared a damaged log with the cho
 last entry that has data or has committed. Only the consensus crate's cluster has shown this:
 `recovery_names_damaged_writes_beside_a_later_leaders_empty_entry`.
 
-`records_are_shown_beside_a_damaged_file_of_schemas` is the expected failure for the last item of the costs.
+It also found that `log --data-dir` failed beside a damaged file of the catalogs. That is [fixed](tools-beside-damage-and-seals.md).

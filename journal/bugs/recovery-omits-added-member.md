@@ -29,3 +29,15 @@ A name in `--peers` that was never a member must be named in `--lost`, which mak
 `curlew-consensus`, `recovery_asks_for_a_name_that_only_peers_or_an_uncommitted_entry_lists`
 
 `recovery_asks_for_a_member_that_was_added_while_the_survivor_was_down` is the expected failure for the case that remains.
+
+## Why no node can tell
+
+Take a cluster of n1, n2 and n3, and stop n3.
+
+| Run | Then | Right result of `recover --lost n1,n2` on n3 |
+|---|---|---|
+| A | n1 and n2 are lost. | Success. Otherwise no cluster could ever be recovered. |
+| B | n1 and n2 add n4. They are lost, and n4 is down. | A refusal that names n4. |
+
+In both runs n3 has the same files and flags, gets the same command, and receives no message. So it gives the same result in both. Only
+a change that waits for every member would leave a trace on n3, and then a failed member could never be replaced.

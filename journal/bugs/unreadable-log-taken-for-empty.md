@@ -79,4 +79,4 @@ They failed with the old decisions patched back in.
 
 An independent model tester of the fix [found no loss in random cases](intact-data-ignored.md#the-independent-test). It also damaged and deleted each
 kind of file under a running sealed node. Only deleting the segments lost anything, the last 2 of 20 rows, which
-`a_sealed_node_whose_segments_are_deleted_keeps_the_log_in_its_memory` shows as an expected failure.
+is [fixed](sealed-node-writes-to-deleted-segment.md).

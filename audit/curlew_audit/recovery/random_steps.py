@@ -14,13 +14,16 @@ REPAIR_DELAY_S = 5
 
 async def recover_as_advised(operator: RecoveryOperator, node: str) -> None:
     """Adds the flags that the command's errors ask for."""
-    flags: dict[str, str] = {}
-    for _ in range(3):
-        _, output = await operator.run_recover(node, [], *(part for flag in flags.items() for part in flag))
+    flags: dict[str, list[str]] = {}
+    for _ in range(4):
+        parts = (part for flag, values in flags.items() for part in (flag, *values))
+        _, output = await operator.run_recover(node, [], *parts)
         if advice := re.search(r"otherwise .*--lost ([\w,]+)", output):
-            flags["--lost"] = advice[1]
+            flags["--lost"] = [advice[1]]
         elif "--from NAME" in output:
-            flags["--from"] = node
+            flags["--from"] = [node]
+        elif "--skip-damaged" in output:
+            flags["--skip-damaged"] = []
         else:
             return
 

@@ -70,6 +70,8 @@ pub(crate) struct Applier {
     waiting_since: Duration,
     need: Option<CheckpointNeed>,
     next_reminder_at: Duration,
+    /// The last record through `indexes.applied`, if there is one.
+    pub applied_seq: Option<u64>,
 }
 
 impl Applier {

@@ -222,6 +222,11 @@ impl Consensus {
         }
     }
 
+    /// Notes the last record of the applied state. Call it after the start, an install and [`Self::handle_applied`].
+    pub fn record_applied_seq(&mut self, seq: u64) {
+        self.node.applier.applied_seq = Some(seq).filter(|seq| *seq > 0);
+    }
+
     /// Notes that the applier has applied every entry up to `index`.
     pub fn handle_applied(&mut self, index: LogIndex) {
         self.node.applier.record_applied(self.node.context.run_time, index.0);
@@ -475,8 +480,16 @@ impl Consensus {
 
     /// Starts a new epoch from the newest log among the members that are not `lost`, or among those in the epoch of
     /// `from`. **Committed entries that only the others hold are lost.** It succeeds when the first entry is durable.
-    pub fn recover(&mut self, now: Duration, id: u64, lost: Vec<NodeName>, from: Option<NodeName>) {
-        self.start_operation(now, id, Request::Recover(Recovery::new(lost, from)));
+    /// Unless `skip_damaged`, it is refused while a member's damaged files hold entries that this log lacks.
+    pub fn recover(
+        &mut self,
+        now: Duration,
+        id: u64,
+        lost: Vec<NodeName>,
+        from: Option<NodeName>,
+        skip_damaged: bool,
+    ) {
+        self.start_operation(now, id, Request::Recover(Recovery::new(lost, from, skip_damaged)));
     }
 
     fn start_operation(&mut self, now: Duration, id: u64, request: Request) {

@@ -151,9 +151,9 @@ pub enum AdminError {
     Discovering,
     /// `recover` found intact entries that it cannot continue, after a gap or beside a damaged checkpoint.
     #[error(
-        "the damaged files of {names} hold records that the newest usable log lacks; repair those files and restart, or \
-         add `--from NAME` with the name {source_name} to continue without those records; they then stay in kept files, \
-         for `curlew log --data-dir`"
+        "the damaged files of {names} hold records that the newest usable log, on {source_name}, lacks; repair those \
+         files and restart, or add `--skip-damaged` to continue without those records; they then stay in kept \
+         files, for `curlew log --data-dir`"
     )]
     DamagedLogIsNewer {
         /// The damaged members.

@@ -20,6 +20,7 @@ use crate::peers::{Peers, Reports, join_names};
 pub(crate) struct Recovery {
     lost_names: BTreeSet<NodeName>,
     source_name: Option<NodeName>,
+    skips_damaged: bool,
     phase: Phase,
     report: RecoverReport,
 }
@@ -198,10 +199,11 @@ impl<'a> ProbeRound<'a> {
 }
 
 impl Recovery {
-    pub fn new(lost_names: Vec<NodeName>, source_name: Option<NodeName>) -> Self {
+    pub fn new(lost_names: Vec<NodeName>, source_name: Option<NodeName>, skips_damaged: bool) -> Self {
         Self {
             lost_names: lost_names.into_iter().collect(),
             source_name,
+            skips_damaged,
             phase: Phase::Probing,
             report: RecoverReport::default(),
         }
@@ -311,12 +313,13 @@ impl Recovery {
         if silent_names.iter().any(|name| !self.lost_names.contains(name)) {
             let source_flag =
                 self.source_name.as_ref().map(|name| format!(" --from {name}")).unwrap_or_default();
-            let flags = format!("--lost {}{source_flag}", silent_names.join(","));
+            let damage_flag = if self.skips_damaged { " --skip-damaged" } else { "" };
+            let flags = format!("--lost {}{source_flag}{damage_flag}", silent_names.join(","));
             return Err(AdminError::MembersSilent { names: silent_names.join(", "), flags });
         }
         let chosen = round.choose_bootstrap_node(self.source_name.as_ref())?;
         let damaged_names = round.list_newer_damaged_logs(&round.reports[chosen]);
-        if self.source_name.is_none() && !damaged_names.is_empty() {
+        if !self.skips_damaged && !damaged_names.is_empty() {
             let (names, source_name) = (join_names(damaged_names), chosen.clone());
             return Err(AdminError::DamagedLogIsNewer { names, source_name });
         }

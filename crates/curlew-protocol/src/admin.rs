@@ -90,6 +90,9 @@ pub enum AdminRequest {
         /// The member whose epoch continues, if the members' epochs have diverged.
         #[serde(default)]
         from: Option<NodeName>,
+        /// Whether to continue although a member's damaged files hold records that the chosen log lacks.
+        #[serde(default)]
+        skip_damaged: bool,
     },
     /// A step of `curlew backup`.
     Backup(BackupRequest),

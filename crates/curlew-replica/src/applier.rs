@@ -208,7 +208,7 @@ impl Applier {
                     is_executor_subscribed: self.is_executor_subscribed,
                     ..Self::new(state, applied.clone(), self.state_config, outbox)
                 };
-                outbox.push(Output::Driver(DriverInput::StateReplaced(applied)));
+                outbox.push(Output::Driver(DriverInput::StateReplaced(applied, self.version.seq())));
             }
             Err(error) => outbox.push(Output::Fatal(format!("cannot load the received checkpoint: {error}"))),
         }
@@ -266,7 +266,7 @@ impl StateMachine for Applier {
         let (version, index) = (self.version.clone(), self.applied.index);
         outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
         self.publish_to_executor(now.monotonic, outbox);
-        outbox.push(Output::Driver(DriverInput::Applied(index)));
+        outbox.push(Output::Driver(DriverInput::Applied(index, self.version.seq())));
         outbox.record(Measurement::StageFinished(Stage::Apply, now.monotonic));
         outbox.record(Measurement::Memory(self.state.get_memory_usage()));
         self.entries.front().map(|_| now.monotonic)

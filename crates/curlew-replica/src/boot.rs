@@ -51,7 +51,7 @@ pub fn boot_from_disk(
 ) -> Result<StorageMachines, BootError> {
     check_directory(&*disk)?;
     let mut store = CheckpointStore::new(Arc::clone(&disk));
-    let (local_checkpoint, (state, applied, summary)) = match load_latest(&store, run_parallel) {
+    let (local_checkpoint, (mut state, applied, summary)) = match load_latest(&store, run_parallel) {
         Ok(Some(loaded)) => (LocalCheckpoint::Intact(loaded.1.clone()), loaded),
         Ok(None) => (LocalCheckpoint::Absent, Default::default()),
         Err(LoadCheckpointError::Storage(StorageError::Damaged(damage))) => {
@@ -79,7 +79,8 @@ pub fn boot_from_disk(
         leader_priority: config.leader_priority,
         read_seq_range,
     };
-    let consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
+    let mut consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
+    consensus.record_applied_seq(state.publish().seq().0);
     if let Some(wal) = wal.as_mut().filter(|_| consensus.has_resumed_wal()) {
         wal.repair()?;
     }

@@ -8,7 +8,7 @@ use curlew_consensus::{StoredLog, get_proposal};
 use curlew_protocol::admin::LogPage;
 use curlew_state::{Batch, BatchError, LogFormatter, LogSchemas, Version};
 use curlew_storage::{CheckpointStore, Disk, SalvagedLog};
-use curlew_types::Seq;
+use curlew_types::{CallError, Seq, SystemCode};
 
 use crate::executor::BlamedWork;
 use crate::{LogQuery, StoredDataError};
@@ -80,6 +80,10 @@ impl SalvagedRecords {
 
     /// Returns the first page of the readable records that `query` selects. It skips those that a gap holds.
     pub fn read_log_page(&self, query: &LogQuery) -> Result<LogPage, StoredDataError> {
+        if !query.tables.is_empty() && self.version.catalog().tables().next().is_none() {
+            let message = "the tables' names are in no intact file; leave out --table to read the records";
+            return Err(CallError::system(SystemCode::FailedPrecondition, message).into());
+        }
         let from = query.from.unwrap_or_else(|| LogFormatter::new(&self.version).find_min_seq());
         let later = &self.batches[self.batches.partition_point(|(seqs, _)| *seqs.end() < from)..];
         let mut page_bytes = 0;

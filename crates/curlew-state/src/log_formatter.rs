@@ -4,8 +4,8 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use curlew_types::inline::Inline;
-use curlew_types::msgpack::validate_value;
-use curlew_types::{CallError, Catalog, Cursor, ErrorSource, Seq, SystemCode};
+use curlew_types::msgpack::{self, Reader, validate_value};
+use curlew_types::{CallError, Catalog, Cursor, ErrorSource, Seq, SystemCode, TableId};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
@@ -38,9 +38,27 @@ struct LogLine<'a> {
 
 #[derive(Serialize)]
 struct LoggedMutation<'a> {
-    table: &'a str,
+    table: Cow<'a, str>,
     key: LoggedValue<Bytes>,
     row: Option<LoggedValue<Bytes>>,
+}
+
+impl LoggedMutation<'_> {
+    /// Shows a write without its schema: the table's id, the stored key, and the row's values in their stored order.
+    fn create_unnamed(table: TableId, key: &[u8], row: Option<&[u8]>) -> Self {
+        let mut encoded_key = Vec::new();
+        msgpack::write_bin(&mut encoded_key, key);
+        let row = row.map(|row| {
+            let (mut reader, mut values) = (Reader::new(row), Vec::new());
+            msgpack::write_array_len(
+                &mut values,
+                std::iter::from_fn(|| reader.skip_value().ok()).count() as u32,
+            );
+            values.extend_from_slice(row);
+            LoggedValue(values.into())
+        });
+        Self { table: format!("#{}", table.0).into(), key: LoggedValue(encoded_key.into()), row }
+    }
 }
 
 #[derive(Serialize)]
@@ -96,10 +114,16 @@ impl<'a> LogFormatter<'a> {
         let shapes = self.version.catalog().shapes();
         let restore_names = |value| LoggedValue(shapes.unpack_value(value).unwrap_or(Cow::Borrowed(value)));
         let has_rows = record.effects.iter().any(|effect| matches!(effect, Effect::WriteRow { .. }));
+        // A catalog that was not evicted can be missing only from damaged files.
+        let store = self.version.store();
         let catalog = if has_rows { self.load_catalog(record.seq) } else { None };
+        let is_catalog_lost = has_rows && catalog.is_none() && find_catalog_retention_start(store).is_none();
         let (mut mutations, mut events, mut revoked_subjects) = (Vec::new(), Vec::new(), Vec::new());
         for effect in &record.effects {
             match *effect {
+                Effect::WriteRow { table, key, row } if is_catalog_lost => {
+                    mutations.push(LoggedMutation::create_unnamed(table, key, row));
+                }
                 Effect::WriteRow { table, key, row } => {
                     let schema =
                         catalog.and_then(|catalog| catalog.get_table_by_id(table)).ok_or_else(|| {
@@ -109,7 +133,7 @@ impl<'a> LogFormatter<'a> {
                         })?;
                     let key = LoggedValue(schema.key_to_payload(key).0);
                     let row = row.map(|row| LoggedValue(schema.row_to_payload(row).0));
-                    mutations.push(LoggedMutation { table: &schema.name, key, row });
+                    mutations.push(LoggedMutation { table: Cow::Borrowed(&schema.name), key, row });
                 }
                 Effect::Emit { room, name, data } => {
                     events.push(LoggedEvent { room, name, data: restore_names(data) });

@@ -166,7 +166,11 @@ async fn clock_skew_costs_one_attempt_even_after_a_lost_response() {
         let (client, requests) = start_servers(&servers).await;
         for _ in 0..2 {
             client
-                .send_admin::<serde_json::Value>(&AdminRequest::Recover { lost: Vec::new(), from: None })
+                .send_admin::<serde_json::Value>(&AdminRequest::Recover {
+                    lost: Vec::new(),
+                    from: None,
+                    skip_damaged: false,
+                })
                 .await
                 .unwrap();
         }
@@ -250,8 +254,13 @@ async fn large_deploy_may_spend_its_remaining_retry_time_on_its_upload() {
 #[tokio::test]
 async fn admin_change_is_not_resent_after_a_lost_response() {
     let (client, requests) = start_servers(&[Behaviour::DropConnection, Behaviour::Succeed]).await;
-    let result =
-        client.send_admin::<serde_json::Value>(&AdminRequest::Recover { lost: Vec::new(), from: None }).await;
+    let result = client
+        .send_admin::<serde_json::Value>(&AdminRequest::Recover {
+            lost: Vec::new(),
+            from: None,
+            skip_damaged: false,
+        })
+        .await;
     assert!(matches!(result, Err(HttpError::NoResponse { .. })), "{result:?}");
     assert_eq!(requests.lock().unwrap().len(), 1);
     client.send_admin::<serde_json::Value>(&AdminRequest::Verify {}).await.unwrap();
@@ -267,7 +276,7 @@ async fn admin_request_passes_over_a_frozen_endpoint() {
     tokio::join!(
         send_request(AdminRequest::ReadLog { from: None, epoch: None, tables: Vec::new() }),
         send_request(AdminRequest::Verify {}),
-        send_request(AdminRequest::Recover { lost: Vec::new(), from: None })
+        send_request(AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false })
     );
 }
 

@@ -497,6 +497,7 @@ impl Cluster {
                     "n{index} replaced its data without keeping it"
                 );
                 consensus.install_checkpoint(now, &state.applied);
+                consensus.record_applied_seq(state.last_seq);
                 process.state = state;
                 self.count(if is_replacement { "state replaced" } else { "checkpoint installed" });
             }
@@ -572,6 +573,7 @@ impl Cluster {
         while let Some(entry) = process.unapplied.pop_front() {
             process.state.apply(&entry);
             process.consensus.handle_applied(entry.index);
+            process.consensus.record_applied_seq(process.state.last_seq);
             let membership = &process.state.applied.membership;
             for (id, name) in membership.get_ids().filter(|_| membership.position.index == entry.index.0) {
                 let expected = *self.id_histories.entry(id).or_insert(membership.history);

@@ -5,7 +5,7 @@ use curlew_types::LogIndex;
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::disk_faults::{compact_everywhere, get_reason, start_cluster};
 use super::node::Checkpoint;
-use super::operator::{readmit_member, recover_on, run_recovery, start_recovery};
+use super::operator::{readmit_member, recover_on, run_recovery, send_recovery, start_recovery};
 use crate::AdminError;
 use crate::message::GroupMessage;
 
@@ -81,9 +81,12 @@ fn recovery_names_a_member_whose_unusable_log_is_newer() {
             names: get_name(holder).to_string(),
             source_name: get_name(source),
         };
-        assert_eq!(run_recovery(&mut cluster, behind, &[lost]), Err(refusal));
-
+        assert_eq!(run_recovery(&mut cluster, behind, &[lost]), Err(refusal.clone()));
+        // Choosing an epoch gives up none of its records.
         let id = start_recovery(&mut cluster, behind, &[lost], Some(source));
+        assert_eq!(cluster.wait_for_admin(id), Err(refusal));
+
+        let id = send_recovery(&mut cluster, behind, &[lost], None, true);
         assert_eq!(cluster.wait_for_admin(id), Ok(()));
         cluster.wait_until_converged();
         assert_eq!(cluster.get_process(holder).state.last_seq, expected_seq);

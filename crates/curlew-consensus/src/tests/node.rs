@@ -153,8 +153,10 @@ impl Node {
         };
         self.start_count += 1;
         self.paused_until = Duration::ZERO;
+        let mut consensus = Consensus::new(config, log, checkpoint, Duration::ZERO).unwrap();
+        consensus.record_applied_seq(state.last_seq);
         self.process = Some(Process {
-            consensus: Consensus::new(config, log, checkpoint, Duration::ZERO).unwrap(),
+            consensus,
             started_at: now,
             wal,
             state,

@@ -7,8 +7,20 @@ use super::cluster::{Cluster, get_name, parse_name};
 use crate::AdminError;
 
 pub fn start_recovery(cluster: &mut Cluster, index: usize, lost: &[usize], from: Option<usize>) -> u64 {
+    send_recovery(cluster, index, lost, from, false)
+}
+
+pub fn send_recovery(
+    cluster: &mut Cluster,
+    index: usize,
+    lost: &[usize],
+    from: Option<usize>,
+    skip_damaged: bool,
+) -> u64 {
     let lost = lost.iter().copied().map(get_name).collect();
-    cluster.start_admin(index, |consensus, now, id| consensus.recover(now, id, lost, from.map(get_name)))
+    cluster.start_admin(index, |consensus, now, id| {
+        consensus.recover(now, id, lost, from.map(get_name), skip_damaged)
+    })
 }
 
 pub fn run_recovery(cluster: &mut Cluster, index: usize, lost: &[usize]) -> Result<(), AdminError> {
@@ -69,9 +81,9 @@ pub fn wait_until_sealed(cluster: &mut Cluster, indexes: &[usize]) {
 
 /// Runs `recover` on node `index`, and adds the flags that its refusals ask for.
 pub fn recover_as_advised(cluster: &mut Cluster, index: usize) -> Result<(), AdminError> {
-    let (mut lost, mut from) = (Vec::new(), None);
+    let (mut lost, mut from, mut skip_damaged) = (Vec::new(), None, false);
     loop {
-        let id = start_recovery(cluster, index, &lost, from);
+        let id = send_recovery(cluster, index, &lost, from, skip_damaged);
         match cluster.wait_for_admin(id) {
             Err(AdminError::MembersSilent { names, .. }) if lost.is_empty() => {
                 lost = names.split(", ").map(parse_name).collect();
@@ -80,9 +92,7 @@ pub fn recover_as_advised(cluster: &mut Cluster, index: usize) -> Result<(), Adm
                 cluster.count("epochs diverged");
                 from = logs.split(' ').next().map(parse_name);
             }
-            Err(AdminError::DamagedLogIsNewer { source_name, .. }) if from.is_none() => {
-                from = Some(parse_name(&source_name));
-            }
+            Err(AdminError::DamagedLogIsNewer { .. }) if !skip_damaged => skip_damaged = true,
             result => return result,
         }
     }

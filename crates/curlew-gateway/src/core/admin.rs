@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::admin::{AdminRequest, TableRequest};
 use curlew_protocol::link::{LinkRequest, LinkResponse, RequestId};
 use curlew_types::limits::CALL_TIMEOUT_MS;
 use curlew_types::{CallError, SystemCode};
 
 use super::bulk_targets::{BulkTargets, SessionStep};
 use super::output::{DisconnectReason, LinkId, Output, OutputQueue};
-use super::upstream::Upstream;
+use super::upstream::{Upstream, is_excluded_node};
 use crate::LinkTarget;
 use crate::token::{check_expiry, read_expiry_ms};
 
@@ -113,6 +113,18 @@ impl AdminLinks {
                     && let Some(reason) = upstream.explain_epoch_refusal(status)
                 {
                     let error = CallError::system(SystemCode::Unavailable, reason);
+                    return self.finish_request(now, link, Err(error), outputs);
+                }
+                if admin_link.target != LinkTarget::Local
+                    && let LinkRequest::Admin { request: AdminRequest::Table(table_request), .. } = &request
+                    && matches!(table_request, TableRequest::Open { local: true, .. })
+                    && is_excluded_node(status)
+                {
+                    let message = format!(
+                        "only {} answers, which is sealed, removed or shutting down; pass its own URL to read its data",
+                        status.node.name
+                    );
+                    let error = CallError::system(SystemCode::FailedPrecondition, message);
                     return self.finish_request(now, link, Err(error), outputs);
                 }
                 // The request needs no node that serves, so the process may not know the cluster time.

@@ -60,6 +60,7 @@ pub fn to_addresses(rooms: &[&str]) -> Vec<RoomAddress> {
 #[derive(Clone, Default)]
 pub struct Node {
     pub unavailable: Option<UnavailableReason>,
+    pub is_sealed: bool,
     /// The record at which it has stopped applying.
     pub stopped_at: Option<Seq>,
     /// Its history holds the events after this record.
@@ -150,6 +151,9 @@ impl Cluster {
 
     /// The first node that works leads.
     fn get_role(&self, node: usize) -> Role {
+        if self.nodes[node].is_sealed {
+            return Role::Sealed;
+        }
         let is_working = |node: &Node| {
             !node.is_down && !node.is_silent && node.unavailable.is_none() && node.stopped_at.is_none()
         };

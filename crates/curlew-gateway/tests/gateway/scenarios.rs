@@ -363,6 +363,34 @@ fn admin_request_prefers_a_member_without_a_majority_to_a_removed_node() {
 }
 
 #[test]
+fn local_export_reads_no_sealed_node() {
+    let mut simulation = start_simulation(create_config(create_standalone_topology()), None);
+    for member_index in (0..simulation.cluster.nodes.len()).map(Some).chain([None]) {
+        for (index, node) in simulation.cluster.nodes.iter_mut().enumerate() {
+            (node.unavailable, node.is_sealed) =
+                (Some(UnavailableReason::NoMajority), Some(index) != member_index);
+        }
+        simulation.run_for_ms(3_000);
+        let request = AdminRequest::Table(curlew_protocol::admin::TableRequest::Open {
+            tables: Vec::new(),
+            local: true,
+        });
+        simulation.core.start_admin_request(simulation.now, Auth::ANONYMOUS.into(), request);
+        simulation.run_for_ms(100);
+        let Some(Output::AdminReply { result, .. }) = simulation.http_replies.pop() else {
+            panic!("no reply")
+        };
+        match member_index {
+            Some(index) => assert_eq!(
+                serde_json::from_str::<serde_json::Value>(&result.unwrap()).unwrap()["node"],
+                index
+            ),
+            None => assert!(result.unwrap_err().message.contains("sealed")),
+        }
+    }
+}
+
+#[test]
 fn bulk_session_stays_on_its_node_when_the_gateway_moves() {
     let mut simulation = start_simulation(create_config(create_standalone_topology()), None);
     let find_answering_node = |simulation: &mut Simulation, request| {

@@ -16,7 +16,7 @@ use curlew_consensus::{
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::{Batch, BatchId, Version};
 use curlew_storage::LogEntry;
-use curlew_types::{CallError, LogIndex, NodeName, SystemCode, Term};
+use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
@@ -68,7 +68,7 @@ pub enum DriverInput {
     /// A write waits for disk space.
     DiskFull,
     /// The applier has applied this entry.
-    Applied(LogIndex),
+    Applied(LogIndex, Seq),
     /// The batch of this entry was executed on another state than the applier's.
     BatchSkipped(LogIndex),
     /// The router asks for a read barrier with this id.
@@ -98,7 +98,7 @@ pub enum DriverInput {
     /// The received checkpoint could not be committed.
     InstallFailed,
     /// An install or a discard has ended, with the state at this entry.
-    StateReplaced(AppliedState),
+    StateReplaced(AppliedState, Seq),
     /// A backup needs a new checkpoint.
     CheckpointRequested,
     /// A peer is writing a checkpoint.
@@ -129,6 +129,8 @@ pub enum AdminOperation {
         lost: Vec<NodeName>,
         /// The member whose epoch continues.
         from: Option<NodeName>,
+        /// Whether to give up the records that only damaged files hold.
+        skip_damaged: bool,
     },
 }
 
@@ -242,7 +244,9 @@ impl Driver {
             AdminOperation::TransferLeader(name) => self.consensus.transfer_leadership(now, id, name),
             AdminOperation::RemoveMember(name) => self.consensus.remove_member(now, id, name),
             AdminOperation::ReadmitMember(name) => self.consensus.readmit_member(now, id, name),
-            AdminOperation::Recover { lost, from } => self.consensus.recover(now, id, lost, from),
+            AdminOperation::Recover { lost, from, skip_damaged } => {
+                self.consensus.recover(now, id, lost, from, skip_damaged)
+            }
         }
     }
 
@@ -395,12 +399,13 @@ impl StateMachine for Driver {
             }
             DriverInput::WalRead(first_index, entries) => consensus.handle_wal_read(first_index, entries),
             DriverInput::DiskFull => consensus.handle_disk_full(now),
-            DriverInput::Applied(_) | DriverInput::BatchSkipped(_)
+            DriverInput::Applied(..) | DriverInput::BatchSkipped(_)
                 if self.checkpoints.is_replacing_state() => {}
             DriverInput::BatchSkipped(index) => consensus.handle_skipped_batch(index),
-            DriverInput::Applied(index) => {
+            DriverInput::Applied(index, seq) => {
                 self.stall_detector.record_progress(now);
                 consensus.handle_applied(index);
+                consensus.record_applied_seq(seq.0);
             }
             DriverInput::ExecutorIdle => self.stall_detector.record_progress(now),
             // The router asks again if too many barriers are pending.
@@ -432,8 +437,9 @@ impl StateMachine for Driver {
             }
             DriverInput::FilesKept(prefix) => consensus.handle_files_kept(now, prefix),
             DriverInput::InstallFailed => self.checkpoints.handle_install_failed(consensus, outbox),
-            DriverInput::StateReplaced(applied) => {
-                self.checkpoints.handle_state_replaced(now, consensus, &applied, outbox)
+            DriverInput::StateReplaced(applied, seq) => {
+                self.checkpoints.handle_state_replaced(now, consensus, &applied, outbox);
+                consensus.record_applied_seq(seq.0);
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_consensus::MemberRole;
 use curlew_protocol::admin::AdminRequest;
 use curlew_protocol::flow_control::{Channel, Credits};
-use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role, create_probe_padding};
+use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role, UnavailableReason, create_probe_padding};
 use curlew_protocol::watch_link::{EvaluationId, Watch};
 use curlew_queue::Share;
 use curlew_types::limits::CALL_TIMEOUT_MS;
@@ -242,7 +242,9 @@ impl Router {
             AdminRequest::TransferLeader { name } => AdminOperation::TransferLeader(name),
             AdminRequest::RemoveMember { name } => AdminOperation::RemoveMember(name),
             AdminRequest::ReadmitMember { name } => AdminOperation::ReadmitMember(name),
-            AdminRequest::Recover { lost, from } => AdminOperation::Recover { lost, from },
+            AdminRequest::Recover { lost, from, skip_damaged } => {
+                AdminOperation::Recover { lost, from, skip_damaged }
+            }
             AdminRequest::ReadLog { from, epoch, tables } => {
                 let kind =
                     RequestKind::ReadLog { request: LogRequest::Lines(LogQuery { from, tables }), epoch };
@@ -296,8 +298,14 @@ impl Router {
     }
 
     fn check_available(&self) -> Result<(), CallError> {
-        self.unavailable
-            .map_or(Ok(()), |reason| Err(CallError::system(SystemCode::Unavailable, describe_reason(reason))))
+        let message = match self.unavailable {
+            None => return Ok(()),
+            Some(UnavailableReason::NoMajority) if self.consensus.role == Role::Sealed => {
+                "the node is sealed by a forced recovery; use a ready node, or see `curlew status`"
+            }
+            Some(reason) => describe_reason(reason),
+        };
+        Err(CallError::system(SystemCode::Unavailable, message))
     }
 
     fn accept_request(&mut self, now: Now, request: Request, outbox: &mut Outbox) {

@@ -27,6 +27,7 @@ pub(crate) struct Repair {
     /// The message of the last refusal of `curlew recover`.
     refusal: String,
     needs_source: bool,
+    skips_damaged: bool,
     /// Holds the result of the running command once it has one.
     response: Rc<RefCell<Option<AdminResult>>>,
     next_command_at: Duration,
@@ -51,6 +52,7 @@ impl Repair {
             self.refusal =
                 result.and_then(Result::err).map_or(String::new(), |error| error.message.to_string());
             self.needs_source |= self.refusal.contains("add `--from NAME`");
+            self.skips_damaged |= self.refusal.contains("add `--skip-damaged`");
             self.next_command_at = world.now + world.random.draw_millis(10, 400);
         }
         if world.now < self.next_command_at {
@@ -76,8 +78,12 @@ impl Repair {
         let (gateway, other) = (world.random.draw_item(&self.hosts), world.random.draw_item(&self.hosts));
         let request = match world.random.random_range(0..4) {
             0 => AdminRequest::ReadmitMember { name: world.servers[other].name.clone() },
-            1 => AdminRequest::Recover { lost: Vec::new(), from: None },
-            _ => AdminRequest::Recover { lost: self.list_lost_names(world, gateway), from: None },
+            1 => AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+            _ => AdminRequest::Recover {
+                lost: self.list_lost_names(world, gateway),
+                from: None,
+                skip_damaged: false,
+            },
         };
         world.send_disruptive_request(gateway, request, |_, _| {});
     }
@@ -111,7 +117,7 @@ impl Repair {
             if self.refusal.is_empty() && world.random.random_bool(0.2) {
                 lost.clear();
             }
-            Some((host, AdminRequest::Recover { lost, from }))
+            Some((host, AdminRequest::Recover { lost, from, skip_damaged: self.skips_damaged }))
         } else if reason.contains("curlew member readmit") {
             let gateway = if world.random.random() { host } else { world.random.draw_item(&self.hosts) };
             Some((gateway, AdminRequest::ReadmitMember { name: world.servers[host].name.clone() }))

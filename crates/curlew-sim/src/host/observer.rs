@@ -86,7 +86,7 @@ impl World {
             Output::Applier(ApplierInput::Entries(entries)) if !is_foreign => {
                 self.observe_entries(host, entries)
             }
-            Output::Driver(DriverInput::StateReplaced(applied)) => {
+            Output::Driver(DriverInput::StateReplaced(applied, _)) => {
                 trace!(self, "n{host} replaces its state with that at entry {}", applied.index);
                 coverage.record(if applied.index.0 > 0 {
                     Path::CheckpointInstalled
@@ -95,7 +95,7 @@ impl World {
                 });
                 self.observe_loaded_state(host, applied);
             }
-            Output::Driver(DriverInput::Applied(_)) if self.random.random_ratio(1, 64) => {
+            Output::Driver(DriverInput::Applied(..)) if self.random.random_ratio(1, 64) => {
                 self.check_state(host)
             }
             Output::Router(RouterInput::Consensus(_)) | Output::Executor(ExecutorInput::SetPermit(None)) => {

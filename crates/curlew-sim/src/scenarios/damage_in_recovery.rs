@@ -2,7 +2,6 @@
 //! readmission. Every record that is still intact there must stay readable, in the cluster or in kept files.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_protocol::admin::AdminRequest;
 use curlew_replica::SalvagedRecords;
@@ -96,14 +95,14 @@ fn commit_unshared_writes(world: &mut World) -> Cursor {
 
 /// Runs `curlew recover` with the holder, and follows its refusals.
 fn recover_with_holder(world: &mut World) {
-    let (lost, mut from) = (vec![world.servers[WIPED].name.clone()], None);
+    let (lost, mut skip_damaged) = (vec![world.servers[WIPED].name.clone()], false);
     loop {
         world.run_for(ms(5000));
-        let request = AdminRequest::Recover { lost: lost.clone(), from: from.clone() };
+        let request = AdminRequest::Recover { lost: lost.clone(), from: None, skip_damaged };
         let Err(error) = world.try_admin_request(BEHIND, request).unwrap() else { return };
-        if let Some((_, rest)) = error.message.split_once("with the name ") {
-            assert!(from.is_none() && error.message.contains("the damaged files of n0"), "{error}");
-            from = rest.split(' ').next().map(Into::into);
+        if error.message.contains("--skip-damaged") {
+            assert!(!skip_damaged && error.message.contains("the damaged files of n0"), "{error}");
+            skip_damaged = true;
             continue;
         } else if !error.message.contains("a read error keeps") {
             return assert!(error.message.contains("needs no forced recovery"), "{error}");
@@ -175,7 +174,7 @@ fn check_fault_at_step(step: Step, fault: FileFault, prefix: &'static str) {
         if let Some(applied_seq) = sealed_seq {
             let is_last_kept =
                 list_kept_cursors(&disk).iter().any(|kept| Some(kept.position.seq.0) == last_record);
-            assert!(is_last_kept || fault != FileFault::FlippedBit, "the log in memory is not kept");
+            assert!(is_last_kept, "the log in memory is not kept");
             assert!(
                 list_kept_cursors(&disk).iter().any(|kept| kept.position.seq.0 >= applied_seq),
                 "the state in memory is not kept"
@@ -203,33 +202,4 @@ fn a_lost_member_that_returns_damaged_keeps_every_intact_record() {
 #[test]
 fn a_sealed_node_whose_files_are_damaged_keeps_the_state_in_its_memory() {
     check_every_fault(Step::Readmission);
-}
-
-/// The checkpoint from memory ends at the noted commit index, and the later entries are written to the deleted file again.
-#[test]
-#[should_panic(expected = "known issue: a sealed node whose segments are deleted loses its last entries")]
-fn a_sealed_node_whose_segments_are_deleted_keeps_the_log_in_its_memory() {
-    let has_lost_entries = AtomicBool::new(false);
-    run_from_empty(3, |world| {
-        commit_unshared_writes(world);
-        let disk = world.servers[HOLDER].disk.clone();
-        world.start_process(BEHIND);
-        recover_on(world, BEHIND);
-        world.start_process(HOLDER);
-        wait_until_sealed(world, HOLDER);
-        world.run_for(ms(1000));
-        let last_record = list_intact_records(&disk, "").pop_last();
-        for (name, _) in disk.get_file_sizes().iter().filter(|(name, _)| name.starts_with("wal-0")) {
-            disk.delete_file(name);
-        }
-        readmit_holder(world);
-        world.start_process(WIPED);
-        world.wait_until("every member is ready", |world| world.are_members_ready());
-        let is_kept = list_kept_cursors(&disk).iter().any(|kept| Some(kept.position.seq.0) == last_record);
-        has_lost_entries.fetch_or(!is_kept, Ordering::Relaxed);
-    });
-    assert!(
-        !has_lost_entries.into_inner(),
-        "known issue: a sealed node whose segments are deleted loses its last entries"
-    );
 }

@@ -28,6 +28,7 @@ fn create_recover_request(world: &World, lost: &[HostId]) -> AdminRequest {
     AdminRequest::Recover {
         lost: lost.iter().map(|&host| world.servers[host].name.clone()).collect(),
         from: None,
+        skip_damaged: false,
     }
 }
 

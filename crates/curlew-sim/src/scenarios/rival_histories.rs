@@ -13,7 +13,10 @@ pub(super) fn recover_on(world: &mut World, host: HostId) {
     world.run_for(ms(2000));
     let others = world.faults.members.iter().filter(|member| **member != host);
     let lost = others.map(|&member| world.servers[member].name.clone()).collect();
-    world.try_admin_request(host, AdminRequest::Recover { lost, from: None }).unwrap().unwrap();
+    world
+        .try_admin_request(host, AdminRequest::Recover { lost, from: None, skip_damaged: false })
+        .unwrap()
+        .unwrap();
     world.wait_until("the recovery has ended", |world| world.servers[host].is_ready());
 }
 
@@ -57,8 +60,11 @@ fn rival_epochs_seal_each_other_and_replace_nothing_until_the_operator_chooses()
         assert_eq!(epochs, [rival_epoch, epoch, epoch]);
         assert_eq!(members.map(|host| world.servers[host].is_ready()), [false; 3]);
 
-        let request =
-            AdminRequest::Recover { lost: Vec::new(), from: Some(world.servers[founder].name.clone()) };
+        let request = AdminRequest::Recover {
+            lost: Vec::new(),
+            from: Some(world.servers[founder].name.clone()),
+            skip_damaged: false,
+        };
         world.try_admin_request(rival, request).unwrap().unwrap();
         world.wait_until("every member is ready", |world| world.are_members_ready());
         world.run_for(ms(500));

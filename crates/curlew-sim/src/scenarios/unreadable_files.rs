@@ -99,10 +99,14 @@ fn check_restart_is_advised(world: &mut World) {
         let reason = world.get_node_status(host).not_ready_reason.as_deref().unwrap();
         assert!(reason.contains(advice) && !reason.contains("--accept-data-loss"), "{reason}");
     }
-    world.send_admin_request(0, AdminRequest::Recover { lost: Vec::new(), from: None }, move |_, result| {
-        let message = result.unwrap().unwrap_err().message;
-        assert!(message.contains(advice), "{message}");
-    });
+    world.send_admin_request(
+        0,
+        AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+        move |_, result| {
+            let message = result.unwrap().unwrap_err().message;
+            assert!(message.contains(advice), "{message}");
+        },
+    );
     world.wait_until("the recovery is refused", |world| world.clients.is_idle());
 }
 

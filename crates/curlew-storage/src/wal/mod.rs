@@ -201,7 +201,23 @@ impl Wal {
         })
     }
 
+    /// Returns whether the active segment was deleted or truncated. Writes through its open handle would still succeed.
+    fn is_active_segment_lost(&self) -> bool {
+        let Some(active) = &self.active else { return false };
+        match self.shared.directory.open_file(active.file.name).and_then(|file| file.get_size_bytes()) {
+            Ok(size_bytes) => size_bytes < active.header.size_bytes,
+            Err(StorageError::Damaged(damage)) => !damage.is_unreadable,
+            // Such as a lack of file descriptors, which need not stop the write.
+            Err(_) => false,
+        }
+    }
+
     fn write_frame(&mut self) -> Result<()> {
+        // A node writes its last entries again before it keeps its files, in case the disk has lost them.
+        let first_entry = self.pending_batches.iter().find_map(|batch| batch.entries.first());
+        if first_entry.is_some_and(|entry| entry.index <= self.tail.end.last.index) {
+            self.must_end_segment |= self.is_active_segment_lost();
+        }
         let active = self.encode_pending_batches()?;
         let active = self.active.insert(active);
         let sync_count = self.tail.sync_count + 1;

@@ -18,6 +18,9 @@ pub struct Options {
     /// The member whose epoch continues, if earlier recoveries have left several
     #[arg(long, value_name = "NAME")]
     from: Option<NodeName>,
+    /// Continue without the records that only a member's damaged files hold
+    #[arg(long)]
+    skip_damaged: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -31,7 +34,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let client = options.connection.resolve()?.create_http_client()?;
     let lost_names = options.lost.join(", ");
     let report = client
-        .send_admin::<RecoverReport>(&AdminRequest::Recover { lost: options.lost, from: options.from })
+        .send_admin::<RecoverReport>(&AdminRequest::Recover {
+            lost: options.lost,
+            from: options.from,
+            skip_damaged: options.skip_damaged,
+        })
         .await?;
     if !lost_names.is_empty() {
         print_notice(format_args!(

@@ -92,9 +92,9 @@ fn a_damaged_directory_gives_what_is_readable_and_says_what_is_not() {
     assert_contains(notices, "warning: only the state at seq");
 }
 
-/// Destroys the log up to the checkpoint, and then damages each of the checkpoint's files in turn. Returns the errors of
-/// the runs of `curlew log` that failed, and checks that the others printed every later record.
-fn read_log_beside_each_damaged_checkpoint_file() -> Vec<String> {
+/// Destroys the log up to the checkpoint, and then damages each of the checkpoint's files in turn.
+#[test]
+fn records_after_a_gap_in_the_log_are_shown_beside_any_damaged_checkpoint_file() {
     let (mut cluster, admin) = start_cluster(1);
     let directory = cluster.data_directory(0);
     take_backup(&cluster);
@@ -123,27 +123,33 @@ fn read_log_beside_each_damaged_checkpoint_file() -> Vec<String> {
             assert_eq!(lines.trim_end(), expected);
             assert_contains(notices, "warning: only the intact records");
         } else {
+            assert_contains(&notices, "leave out --table");
+            let log = run_successful(&mut create_command(&["log"], &directory));
+            println!("{log}");
+            check_unnamed_records(&log, &expected);
             errors.push(notices);
         }
         fs::write(&path, contents).unwrap();
     }
-    errors
+    assert_eq!(errors.len(), 1, "only the file with the tables' schemas is needed for names: {errors:?}");
 }
 
-#[test]
-fn records_after_a_gap_in_the_log_are_shown_beside_a_damaged_checkpoint() {
-    let errors = read_log_beside_each_damaged_checkpoint_file();
-    assert_eq!(errors.len(), 1, "only the file with the tables' schemas is needed: {errors:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: `log --data-dir` needs the checkpoint's file with the schemas")]
-fn records_are_shown_beside_a_damaged_file_of_schemas() {
-    let errors = read_log_beside_each_damaged_checkpoint_file();
-    assert!(
-        errors.is_empty(),
-        "known issue: `log --data-dir` needs the checkpoint's file with the schemas: {errors:?}"
-    );
+/// Checks that `log` has the records of `expected`, with each row's values in an array.
+fn check_unnamed_records(log: &str, expected: &str) {
+    let parse_records = |text: &str| {
+        let records = text.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+        Vec::from_iter(records.filter(|record| record["procedure"] == "createJob"))
+    };
+    let (records, expected_records) = (parse_records(log), parse_records(expected));
+    assert_eq!(records.len(), expected_records.len(), "{log}");
+    for (record, expected) in records.iter().zip(&expected_records) {
+        for field in ["seq", "timeMs", "subject", "callId", "outcome"] {
+            assert_eq!(record[field], expected[field], "{record}");
+        }
+        let (values, row) =
+            (record["mutations"][0]["row"].as_array().unwrap(), &expected["mutations"][0]["row"]);
+        assert_eq!(values[..2], [row["id"].clone(), row["zone"].clone()], "{record}");
+    }
 }
 
 #[test]

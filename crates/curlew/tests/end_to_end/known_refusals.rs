@@ -48,7 +48,6 @@ fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the error does not name the seal")]
 fn an_export_from_a_sealed_node_says_that_it_is_sealed() {
     let (mut cluster, _) = start_cluster(2);
     cluster.nodes_mut()[1].kill().unwrap();
@@ -61,5 +60,5 @@ fn an_export_from_a_sealed_node_says_that_it_is_sealed() {
     command.args(["export", "jobs", "--timeout=3s", "--url", &cluster.urls()[1]]);
     let error = run_failing(command.arg("--secret-file").arg(cluster.secret_file()));
     assert!(!error.contains("Usage:"), "{error}");
-    assert!(error.contains("sealed"), "known issue: the error does not name the seal: {error}");
+    assert!(error.contains("sealed"), "{error}");
 }

@@ -56,7 +56,6 @@ fn recovery_commits_no_entry_that_the_lost_majority_had_replaced() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the report lacks the checkpoint's seq")]
 fn recovery_reports_the_seq_of_a_standby_that_has_only_a_checkpoint() {
     let (mut cluster, [leader, ..]) = start_cluster::<3>();
     let expected_seq = cluster.get_process(leader).state.last_seq;
@@ -67,7 +66,7 @@ fn recovery_reports_the_seq_of_a_standby_that_has_only_a_checkpoint() {
     recover_on(&mut cluster, standby);
     assert_eq!(cluster.get_process(standby).state.last_seq, expected_seq);
     let reported_seq = cluster.recover_report.last_seq.map(|seq| seq.0);
-    assert_eq!(reported_seq, Some(expected_seq), "known issue: the report lacks the checkpoint's seq");
+    assert_eq!(reported_seq, Some(expected_seq));
 }
 
 #[test]

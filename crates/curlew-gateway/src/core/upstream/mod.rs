@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use curlew_paths::is_clearly_slower;
 use curlew_protocol::link::{
-    HealthVerdict, LinkRequest, LinkResponse, LinkStatus, MemberStatus, UnavailableReason,
+    HealthVerdict, LinkRequest, LinkResponse, LinkStatus, MemberStatus, Role, UnavailableReason,
 };
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{Cursor, Epoch, Lineage, Position, Seq};
@@ -80,6 +80,11 @@ pub(super) struct Upstream {
     reported_status: Option<(Box<LinkStatus>, Duration)>,
     /// The active node's latest cluster time, and when it arrived.
     cluster_time: (u64, Duration),
+}
+
+/// Returns whether the node of `status` may be removed or sealed, so that its data may be of any age or history.
+pub(crate) fn is_excluded_node(status: &LinkStatus) -> bool {
+    status.unavailable == Some(UnavailableReason::ShuttingDown) || status.node.role == Role::Sealed
 }
 
 impl Upstream {
@@ -248,11 +253,8 @@ impl Upstream {
     pub fn get_admin_target(&self, now: Duration) -> Option<LinkTarget> {
         let links = || self.iterate_links().filter(|_| !self.is_embedded);
         let link = (links().find(|link| link.is_serving(now))).or_else(|| {
-            // A removed node reports that reason, and its data may be of any age.
-            let answers = links().filter_map(|link| Some((link, link.get_fresh_status(now)?.unavailable)));
-            answers
-                .min_by_key(|(_, reason)| *reason == Some(UnavailableReason::ShuttingDown))
-                .map(|(link, _)| link)
+            let answers = links().filter_map(|link| Some((link, link.get_fresh_status(now)?)));
+            answers.min_by_key(|(_, status)| is_excluded_node(status)).map(|(link, _)| link)
         });
         link.map(|link| &link.target).or(self.standbys.iterate_targets().next()).cloned()
     }
