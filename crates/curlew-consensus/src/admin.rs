@@ -216,13 +216,9 @@ impl Operation {
                     _ if !reports.contains_key(name) && is_overdue && !self.is_started => {
                         return Err(AdminError::MemberSilent(name.clone()));
                     }
-                    Some(id) if id == leader_id => {
-                        return Ok(
-                            reports.get(name).is_some_and(|report| report.is_leader) && node.has_majority()
-                        );
-                    }
-                    Some(successor_id) if reports.contains_key(name) => {
-                        self.is_started = true;
+                    // A voter that already leads gets the request too, and then keeps the leadership like a successor.
+                    Some(successor_id) if successor_id == leader_id || reports.contains_key(name) => {
+                        self.is_started |= successor_id != leader_id;
                         let (request, sender) =
                             (GroupMessage::HandoverRequest { successor_id }, node.context.sender);
                         match &mut node.leadership {
@@ -231,6 +227,8 @@ impl Operation {
                             }
                             None => node.context.send_to_id(leader_id, term, request),
                         }
+                        let is_leading = reports.get(name).is_some_and(|report| report.is_leader);
+                        return Ok(successor_id == leader_id && is_leading && node.has_majority());
                     }
                     _ => {}
                 }

@@ -7,11 +7,11 @@ use curlew_types::NodeName;
 
 use crate::context::Context;
 use crate::group::RaftGroup;
+use crate::membership::RaftId;
 use crate::message::Estimate;
 use crate::paths::Paths;
+use crate::placement::UNREACHABLE_DELAY;
 
-/// The delay of a voter that answers no probe.
-const UNREACHABLE_DELAY: Duration = Duration::from_secs(2);
 /// A member counts as near clients if it served some within this time of the last member that did.
 const CLIENT_ACTIVITY_DURATION: Duration = Duration::from_secs(60);
 /// The base duration for which a node that was slow as the leader is assumed to be as slow again.
@@ -44,12 +44,24 @@ impl Candidacy {
         self.penalty.record_retry(run_time);
     }
 
-    pub fn compute_estimate(&self, context: &Context, paths: &Paths, group: &RaftGroup) -> Estimate {
+    /// `is_connected` tells whether this node exchanges heartbeats with an id.
+    pub fn compute_estimate(
+        &self,
+        context: &Context,
+        paths: &Paths,
+        group: &RaftGroup,
+        is_connected: impl Fn(RaftId) -> bool,
+    ) -> Estimate {
         let membership = group.get_membership();
         let (run_time, own_name) = (context.run_time, &context.config.name);
-        let std::cmp::Reverse(delay) = membership.compute_quorum_value(|_, name| {
-            let delay =
-                if name == own_name { Some(Duration::ZERO) } else { paths.compute_delay(run_time, name) };
+        let std::cmp::Reverse(delay) = membership.compute_quorum_value(|id, name| {
+            let delay = match name == own_name {
+                true => Some(Duration::ZERO),
+                // A voter that is catching up cannot elect a successor. A leader counts it, because its report
+                // may be older than its estimate.
+                false => (paths.compute_delay(run_time, name))
+                    .filter(|_| group.is_leader() || context.peers.is_voting(id, name)),
+            };
             std::cmp::Reverse(delay.unwrap_or(UNREACHABLE_DELAY))
         });
         // A gateway streams from a node near it, so the nodes that serve clients stand for the gateways.
@@ -64,7 +76,13 @@ impl Candidacy {
         };
         let distances = idle_times.filter(is_near_clients).filter_map(|(name, _)| paths.get_distance(name));
         let penalized_delay = self.penalty.adjust_delay(run_time, Delay { low: delay, high: delay }).high;
+        // A leader's heartbeats reach a member whose probes are late too.
+        let reachable_mask = membership.compute_mask(|name, member| {
+            let mut ids = member.voter_id.into_iter().chain(member.learner_id);
+            name == own_name || paths.get_distance(name).is_some() || ids.any(&is_connected)
+        });
         Estimate {
+            reachable_mask: Some(reachable_mask),
             quorum_delay: if group.is_leader() { delay } else { penalized_delay },
             client_distance: distances.max().unwrap_or_default(),
             priority: context.config.leader_priority,

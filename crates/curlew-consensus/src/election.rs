@@ -52,6 +52,8 @@ pub(crate) struct Election {
     ignored_request: Option<IgnoredRequest>,
     /// The term of the last leader that handed over to this node, and what it passed on.
     succession: (u64, Succession),
+    /// The [`Succession::handover_count`] with which this node stopped leading, until it hears another leader.
+    own_handover_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -110,9 +112,14 @@ impl Election {
         self.succession = (term, succession);
     }
 
-    /// Returns what this node inherits as the leader of `term`.
+    pub fn record_leadership_end(&mut self, handover_count: usize) {
+        self.own_handover_count = handover_count;
+    }
+
+    /// Returns what this node inherits as the leader of `term`. A handover whose successor has lost still counts.
     pub fn get_succession(&self, term: u64) -> Succession {
-        if self.succession.0 + 1 == term { self.succession.1 } else { Succession::default() }
+        let own = Succession { handover_count: self.own_handover_count, ..Succession::default() };
+        if self.succession.0 + 1 == term { self.succession.1 } else { own }
     }
 
     pub fn is_leader_silent(&self, run_time: Duration) -> bool {
@@ -132,6 +139,7 @@ impl Election {
     }
 
     pub fn record_leader_contact(&mut self, context: &mut Context, group: &RaftGroup) {
+        self.own_handover_count = 0;
         let silence = context.run_time - std::mem::replace(&mut self.leader_heard_at, context.run_time);
         if self.cause.replace(CampaignCause::LeaderSilent).is_some() {
             context.stalls.record_stall(context.now, Stall::LinkDelay, silence);

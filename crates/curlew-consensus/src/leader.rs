@@ -18,7 +18,7 @@ use crate::message::{
     BootId, Estimate, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, Sender, Succession,
 };
 use crate::paths::Paths;
-use crate::placement::{Candidate, Cause, Placement};
+use crate::placement::{Candidate, Cause, Placement, count_unreachable_members};
 use crate::replication::{AppendState, Channel, Replication};
 use crate::stalls::Stall;
 
@@ -77,6 +77,8 @@ struct Handover {
     /// When the successor campaigns without the rest of the log, which a slow leader may never deliver. The calls in
     /// those uncommitted entries are resent.
     catch_up_deadline: Option<Duration>,
+    /// This leader's disk, applier or executor has stalled.
+    is_for_stall: bool,
 }
 
 #[derive(Default)]
@@ -152,6 +154,23 @@ impl Leadership {
 
     pub fn is_handing_over(&self) -> bool {
         self.handover.is_some()
+    }
+
+    /// Returns whether this leader, whose term has ended, was deposed or had stalled.
+    pub fn has_failed(&self) -> bool {
+        self.handover.is_none_or(|handover| handover.is_for_stall)
+    }
+
+    /// Marks the running handover, unless it is for slowness, which has its own penalty.
+    pub fn mark_handover_as_stall(&mut self) {
+        if let Some(handover) = &mut self.handover {
+            handover.is_for_stall = handover.catch_up_deadline.is_none();
+        }
+    }
+
+    /// Returns the [`Succession::handover_count`] of the running handover.
+    pub fn get_handover_count(&self) -> usize {
+        self.handover.map_or(0, |handover| handover.succession.handover_count)
     }
 
     pub fn get_handover_deadline(&self) -> Option<Duration> {
@@ -466,12 +485,13 @@ impl Leadership {
         context: &mut Context,
         group: &RaftGroup,
         paths: &Paths,
-        own: Estimate,
+        mut own: Estimate,
     ) -> Option<Cause> {
         let (run_time, membership) = (context.run_time, group.get_membership());
         self.placement
             .review_predecessor(run_time, own, |id| paths.compute_delay(run_time, membership.find_name(id)?));
-        let candidates = self.list_candidates(context, group);
+        let mut candidates = self.list_candidates(context, group);
+        count_unreachable_members(&mut own, &mut candidates);
         let (successor, cause) = self.placement.choose_successor(run_time, own, &candidates)?;
         let (name, estimate) = (membership.find_name(successor.id)?, successor.estimate);
         let description = match cause {
@@ -491,15 +511,18 @@ impl Leadership {
             successor_id: successor.id,
             succession: self.placement.get_succession(context.sender.id),
             catch_up_deadline: (cause == Cause::Slow).then(|| run_time + self.election_timeout / 4),
+            is_for_stall: false,
         };
         self.begin_handover(context, group, handover, &description);
         Some(cause)
     }
 
     fn handle_handover_request(&mut self, context: &mut Context, group: &RaftGroup, successor_id: RaftId) {
-        if self.list_candidates(context, group).iter().any(|candidate| candidate.id == successor_id) {
+        if successor_id == context.sender.id {
+            self.placement.record_manual_choice(context.run_time);
+        } else if self.list_candidates(context, group).iter().any(|candidate| candidate.id == successor_id) {
             let succession = Succession { is_manual: true, ..Succession::default() };
-            let handover = Handover { successor_id, succession, catch_up_deadline: None };
+            let handover = Handover { successor_id, succession, ..Handover::default() };
             self.begin_handover(context, group, handover, "an operator ran `curlew leader transfer`");
         }
     }
@@ -517,7 +540,15 @@ impl Leadership {
     fn request_campaign(&self, context: &mut Context, group: &RaftGroup, handover: Handover) {
         let has_log = group.get_matched_index(handover.successor_id) == group.get_log().get_last_index();
         let is_overdue = handover.catch_up_deadline.is_some_and(|deadline| context.run_time >= deadline);
-        if group.is_leader() && (has_log || is_overdue) {
+        // This node does not vote for a shorter log than its own.
+        let has_other_quorum = || {
+            group.get_membership().has_quorum(|id, name| {
+                id != context.sender.id
+                    && self.is_responsive(context, id)
+                    && context.peers.is_voting(id, name)
+            })
+        };
+        if group.is_leader() && (has_log || (is_overdue && has_other_quorum())) {
             context.send_to_id(
                 handover.successor_id,
                 self.term,

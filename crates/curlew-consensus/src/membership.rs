@@ -262,6 +262,11 @@ impl Membership {
         names.collect::<Option<_>>().unwrap_or_default()
     }
 
+    /// Returns one bit for each member, in name order, which is set if that member satisfies `is_counted`.
+    pub(crate) fn compute_mask(&self, is_counted: impl Fn(&NodeName, &Member) -> bool) -> u32 {
+        self.members.iter().rfold(0, |mask, (name, member)| mask << 1 | u32::from(is_counted(name, member)))
+    }
+
     pub(crate) fn is_joint(&self) -> bool {
         !self.outgoing_voters.is_empty()
     }

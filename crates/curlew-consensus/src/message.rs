@@ -122,6 +122,9 @@ pub(crate) struct Estimate {
     pub priority: u32,
     /// The voter was recently slow or deposed as the leader, so it leads only in place of another slow one.
     pub is_on_probation: bool,
+    /// One bit for each member, in name order, which is set if that member answers the voter. Release 0.4.0 sends none.
+    #[serde(default)]
+    pub reachable_mask: Option<u32>,
 }
 
 /// What a leader tells its successor about the handover.
@@ -407,6 +410,12 @@ pub(crate) struct Report {
     /// See [`crate::node::Node::has_unused_epoch`].
     #[serde(default)]
     pub has_unused_epoch: bool,
+    /// The sender votes, and a leader has confirmed its log since its start.
+    #[serde(default)]
+    pub is_confirmed: bool,
+    /// See [`crate::trust::Trust::find_uncommitted_suffix`].
+    #[serde(default)]
+    pub uncommitted_after: Option<LogPosition>,
 }
 
 impl Report {

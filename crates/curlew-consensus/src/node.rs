@@ -63,14 +63,18 @@ impl Node {
         };
         if let Some(cause) = cause {
             context.stalls.log_election_event(group.get_term(), "leadership changed", cause);
-            if leadership.as_ref().is_some_and(|ended| !ended.is_handing_over()) {
-                self.candidacy.record_failed_leadership(context.run_time, Duration::ZERO);
+            if let Some(ended) = leadership {
+                election.record_leadership_end(ended.get_handover_count());
+                if ended.has_failed() {
+                    self.candidacy.record_failed_leadership(context.run_time, Duration::ZERO);
+                }
             }
             election.set_leader_round_trip(Duration::ZERO);
             election.restart_timer(context);
             let (timeout, proof_at) = (election.get_max_timeout(), freshness.get_majority_proof());
             *leadership = group.is_leader().then(|| {
                 self.candidacy.record_leadership(context.run_time);
+                self.trust.record_leadership(group);
                 let succession = election.get_succession(group.get_term());
                 Leadership::new(context.run_time, group, timeout, proof_at, succession)
             });
@@ -269,7 +273,12 @@ impl Node {
     }
 
     pub fn compute_estimate(&self) -> Estimate {
-        self.candidacy.compute_estimate(&self.context, &self.paths, &self.group)
+        self.candidacy.compute_estimate(&self.context, &self.paths, &self.group, |id| {
+            match &self.leadership {
+                Some(leadership) => leadership.is_responsive(&self.context, id),
+                None => id == self.group.get_leader_id(),
+            }
+        })
     }
 
     pub fn may_vote(&self) -> bool {
@@ -326,6 +335,8 @@ impl Node {
             served_log_end: (self.has_majority() || self.seal.is_contested())
                 .then(|| log.find_last_nonempty(0)),
             has_unused_epoch: self.has_unused_epoch(),
+            is_confirmed: self.may_vote() && !trust.is_unconfirmed(),
+            uncommitted_after: trust.find_uncommitted_suffix(group),
             ..Report::default()
         }
     }

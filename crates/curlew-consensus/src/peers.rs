@@ -108,6 +108,13 @@ impl Peers {
         self.get_recent_reports().any(|(_, report)| report.membership_key.0 == history && is_counted(report))
     }
 
+    /// Returns whether the last report of the peer `name` shows that it may vote under `id`.
+    pub fn is_voting(&self, id: RaftId, name: &NodeName) -> bool {
+        self.reports.get(name).is_some_and(|(report, _)| {
+            report.id == id && report.condition == Condition::Trusted && report.seal.is_none()
+        })
+    }
+
     pub fn find_boot(&self, id: RaftId) -> Option<(NodeName, BootId)> {
         // A copy of a data directory shows the original's id until it has its own.
         let is_owner = |report: &Report| report.id == id && report.condition.has_valid_id();

@@ -8,6 +8,8 @@ use curlew_paths::{Evidence, is_clearly_slower, is_within_margin};
 use crate::membership::RaftId;
 use crate::message::{Estimate, Succession};
 
+/// The delay of a member that answers no probe.
+pub(crate) const UNREACHABLE_DELAY: Duration = Duration::from_secs(2);
 /// How long another voter must be nearer to the clients, or have a higher priority, before it gets the leadership.
 const PREFERENCE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(3);
 /// By how much two nodes' measurements of equal distances can differ for that long.
@@ -47,6 +49,8 @@ pub(crate) struct Placement {
     decay_starts_at: Duration,
     evidence: Evidence,
     preference_since: Option<Duration>,
+    /// When an operator last chose this leader.
+    manual_choice_at: Option<Duration>,
 }
 
 impl Estimate {
@@ -58,7 +62,18 @@ impl Estimate {
 
 impl Placement {
     pub fn new(run_time: Duration, succession: Succession) -> Self {
-        Self { succession, changed_at: run_time, decay_starts_at: run_time, ..Self::default() }
+        let manual_choice_at = succession.is_manual.then_some(run_time);
+        Self {
+            succession,
+            changed_at: run_time,
+            decay_starts_at: run_time,
+            manual_choice_at,
+            ..Self::default()
+        }
+    }
+
+    pub fn record_manual_choice(&mut self, run_time: Duration) {
+        self.manual_choice_at = Some(run_time);
     }
 
     /// Returns what the successor of the leader `own_id` inherits from a handover for a [`Cause`].
@@ -94,7 +109,7 @@ impl Placement {
             .filter(|best| best.estimate.compute_call_delay() < own.compute_call_delay())
             .map_or(own.quorum_delay, |best| best.estimate.quorum_delay);
         let is_slow = self.evidence.record_delays(run_time, own.quorum_delay, best_quorum_delay);
-        let may_prefer = !self.succession.is_manual || run_time >= self.changed_at + MANUAL_CHOICE_DURATION;
+        let may_prefer = self.manual_choice_at.is_none_or(|at| run_time >= at + MANUAL_CHOICE_DURATION);
         let preferred = find_preferred(own, candidates).filter(|_| may_prefer);
         self.preference_since = preferred.map(|_| self.preference_since.unwrap_or(run_time));
         let is_confirmed =
@@ -112,6 +127,19 @@ impl Placement {
         let choice = choice.filter(|_| run_time >= self.changed_at + HANDOVER_WAITS[*count])?;
         (*count, self.changed_at) = (*count + 1, run_time);
         Some(choice)
+    }
+}
+
+/// Makes a member the farthest from each voter that cannot reach it, if the leader or a candidate can. A member that
+/// nobody reaches is down, and favours no voter.
+pub(crate) fn count_unreachable_members(own: &mut Estimate, candidates: &mut [Candidate]) {
+    let own_mask = own.reachable_mask.unwrap_or_default();
+    let get_mask = |estimate: &Estimate| estimate.reachable_mask.unwrap_or(own_mask);
+    let union_mask = candidates.iter().fold(own_mask, |mask, candidate| mask | get_mask(&candidate.estimate));
+    for estimate in candidates.iter_mut().map(|candidate| &mut candidate.estimate).chain([own]) {
+        if get_mask(estimate) != union_mask {
+            estimate.client_distance = UNREACHABLE_DELAY;
+        }
     }
 }
 

@@ -20,6 +20,8 @@ use crate::trust::list_blocking_peers;
 use crate::voting::find_later_commit;
 
 const RECOVER_COMMAND: &str = "curlew recover --accept-data-loss";
+/// How long members may take to answer a node that has just started or learned of them. It includes connecting.
+const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn build_status(node: &Node) -> Status {
     let Node { context, group, leadership, .. } = node;
@@ -189,6 +191,9 @@ fn explain_missing_majority(node: &Node) -> String {
             "no intact majority is reachable, and another cluster's data is on {foreign_names}; \
              give each node its own data directory, or empty those of the cluster that is not needed"
         ),
+        _ if !silent_names.is_empty() && peers.get_newest_age() < FIRST_ANSWER_TIMEOUT => {
+            format!("waiting for a leader, with no answer from {} yet", silent_names.join(", "))
+        }
         _ if !silent_names.is_empty() => format!(
             "no intact majority is reachable, with no answer from {}; \
              if they are lost for good, run `{RECOVER_COMMAND} --lost {}`",

@@ -79,6 +79,8 @@ pub(crate) struct Trust {
     tail_request_at: Option<Duration>,
     /// The `run_time` since which this node has reached a majority, and no leader has made progress.
     waiting_since: Duration,
+    /// The last term that this boot led under this id, and the entry before all that it has appended in a row as a leader.
+    own_suffix: Option<(u64, LogPosition)>,
 }
 
 /// Returns the names in `--peers` that the membership has never had, and that do not answer, if the answering
@@ -129,6 +131,23 @@ impl Trust {
     /// Returns whether this node has left quarantine without a fence, and has followed no leader since.
     pub fn is_unconfirmed(&self) -> bool {
         self.tail_request_at.is_some()
+    }
+
+    /// Notes that this node has just become the leader, and appended its term's first entry.
+    pub fn record_leadership(&mut self, group: &RaftGroup) {
+        let previous = group.get_log().get_position(group.get_log().get_last_index().saturating_sub(1));
+        self.own_suffix = previous.map(|previous| match self.own_suffix {
+            Some((term, start)) if term == previous.term => (group.get_term(), start),
+            _ => (group.get_term(), previous),
+        });
+    }
+
+    /// Returns the entry after which this boot appended the rest of its log as a leader, without committing it. Those terms
+    /// have ended, so only another node's term can have committed these entries.
+    pub fn find_uncommitted_suffix(&self, group: &RaftGroup) -> Option<LogPosition> {
+        let (log, (term, start)) = (group.get_log(), self.own_suffix.filter(|_| !group.is_leader())?);
+        let commit = log.get_position(group.get_commit_index())?;
+        (log.get_last().term == term).then_some(start.max(commit))
     }
 
     /// Returns whether a request for the newest log's tail is due.

@@ -22,11 +22,22 @@ pub(crate) fn find_later_commit(node: &Node, last: LogPosition) -> Option<&NodeN
     Some(reports.find(|(_, report)| !report.is_forked && report.history == node.get_own_history())?.0)
 }
 
-/// Lists the other voters that answer, each with the end of its log.
+/// Lists the other voters that answer, each with the last entry of its log that may have committed.
+///
+/// A former leader knows which of its entries it did not commit. A later leader can have committed them, but only with an
+/// entry of its own term. So they are left out if an answering voter with an intact disk would hold that entry: if every
+/// voter answers, since fewer than half are rolled back, or if the confirmed ones are a quorum.
 pub(crate) fn list_voter_logs(node: &Node) -> impl Iterator<Item = (LogPosition, RaftId)> {
-    (node.context.peers.get_recent_reports())
-        .filter(|(_, report)| report.is_participating() && node.group.get_membership().is_voter(report.id))
-        .map(|(_, report)| (report.log_end.1, report.id))
+    let reports = (node.context.peers.get_recent_reports().map(|(_, report)| report))
+        .filter(|report| report.is_participating() && node.group.get_membership().is_voter(report.id));
+    let (newest, find_report) =
+        (node.context.peers.get_newest(), |id| reports.clone().find(|other| other.id == id));
+    let is_answering = |id| id == node.context.sender.id || find_report(id).is_some();
+    let sees_every_commit = (!newest.is_joint() && newest.get_voters().all(|(id, _)| is_answering(id)))
+        || newest.has_quorum(|id, _| find_report(id).is_some_and(|report| report.is_confirmed));
+    reports.map(move |report| {
+        (report.uncommitted_after.filter(|_| sees_every_commit).unwrap_or(report.log_end.1), report.id)
+    })
 }
 
 /// Returns whether this node may vote for a log that ends at `last`, which may be its own. If its disk is old, it
@@ -104,6 +115,9 @@ pub(crate) fn update_eligibility(node: &mut Node) {
     let is_slow = latency >= timeout && !writes.is_disk_full() && !election.is_shutting_down();
     let max_write_latency = if is_slow { latency / MIN_SUCCESSOR_SPEEDUP } else { Duration::MAX };
     leadership.start_handover(context, group, max_write_latency, cause);
+    if !election.is_shutting_down() {
+        leadership.mark_handover_as_stall();
+    }
 }
 
 /// Makes a leader hand over to a voter that is clearly faster, or about as fast with a higher priority.

@@ -770,3 +770,33 @@ impl Cluster {
         self.schedule(delay, connection.1, event);
     }
 }
+
+impl Cluster {
+    /// Adds a replica, and returns its index once it is ready.
+    pub fn add_ready_replica(&mut self) -> usize {
+        let index = self.add_node(0..3);
+        let (name, address) = (get_name(index), format!("host{index}"));
+        let result = self.run_admin(0, |consensus, now, id| consensus.add_replica(now, id, name, address));
+        assert_eq!(result, Ok(()));
+        self.wait_until_converged();
+        index
+    }
+
+    /// Gives every link of node `index` a round trip of 60 ms.
+    pub fn make_node_distant(&mut self, index: usize) {
+        let fault = LinkFault::Delay(milliseconds(30));
+        for other in self.get_others(&[index]) {
+            self.link_faults.extend([((index, other), fault), ((other, index), fault)]);
+        }
+    }
+
+    /// Proposes an entry every 20 ms for `duration`, and returns whether `condition` held at any time.
+    pub fn run_load_until(&mut self, duration: Duration, condition: impl Fn(&Self) -> bool) -> bool {
+        (0..duration.as_millis() / 20).any(|_| {
+            if let Some(leader) = self.find_leader() {
+                self.propose(leader);
+            }
+            self.run_until(milliseconds(20), &condition)
+        })
+    }
+}

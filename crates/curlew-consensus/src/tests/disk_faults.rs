@@ -591,3 +591,17 @@ fn learner_of_a_lost_history_returns_to_the_live_one() {
     // Its state could have held entries that only the lost history committed.
     assert_eq!((cluster.get_epoch(learner), cluster.get_count("state replaced")), (epoch, 1));
 }
+
+#[test]
+fn restarted_or_wiped_node_advises_no_recovery_while_its_peers_are_up() {
+    let (mut cluster, [_, follower, _]) = start_cluster();
+    cluster.latency = milliseconds(20)..milliseconds(40);
+    for start_node in [Cluster::restart, wipe] {
+        start_node(&mut cluster, follower);
+        cluster.wait_until("the node is ready", |cluster| {
+            let reason = cluster.get_status(follower).not_ready_reason;
+            assert!(reason.as_ref().is_none_or(|reason| !reason.contains("curlew recover")), "{reason:?}");
+            reason.is_none()
+        });
+    }
+}

@@ -1,9 +1,11 @@
-//! Handovers whose successor does not campaign at once.
+//! Handovers that should not happen, or whose successor does not campaign or win at once.
 
 use std::cell::Cell;
+use std::time::Duration;
 
-use super::cluster::{Route, milliseconds};
+use super::cluster::{Cluster, LinkFault, Route, milliseconds, seconds};
 use super::disk_faults::start_cluster;
+use super::placement::transfer_leadership;
 use crate::Consensus;
 use crate::message::GroupMessage;
 
@@ -20,4 +22,104 @@ fn successor_that_missed_the_request_to_campaign_is_asked_again() {
         cluster.find_leader().is_some_and(|successor| successor != leader)
     });
     assert!(delay < milliseconds(50), "no node took writes for {delay:?}");
+}
+
+/// Proposes an entry every 20 ms for `duration`, and returns how many terms began meanwhile.
+fn count_terms_under_load(cluster: &mut Cluster, observer: usize, duration: Duration) -> u64 {
+    let first_term = cluster.get_status(observer).term.0;
+    cluster.run_load_until(duration, |_| false);
+    cluster.get_status(observer).term.0 - first_term
+}
+
+fn delay_outgoing_links(cluster: &mut Cluster, from: usize) {
+    let fault = LinkFault::Delay(milliseconds(80));
+    cluster.link_faults.extend(cluster.get_others(&[from]).into_iter().map(|to| ((from, to), fault)));
+}
+
+#[test]
+fn slow_leader_does_not_hand_over_to_a_quorum_with_a_voter_that_is_catching_up() {
+    let (mut cluster, [leader, follower, restarted]) = start_cluster();
+    cluster.kill(restarted);
+    delay_outgoing_links(&mut cluster, leader);
+    assert_eq!(count_terms_under_load(&mut cluster, follower, seconds(5)), 0);
+    cluster.filter = Box::new(move |_, to, message| match message {
+        Some(GroupMessage::Append { .. }) if to == restarted => Route::Drop,
+        _ => Route::Deliver,
+    });
+    cluster.restart(restarted);
+    assert_eq!(count_terms_under_load(&mut cluster, follower, seconds(20)), 0);
+}
+
+#[test]
+fn slow_leader_whose_successors_lose_their_elections_backs_off() {
+    let (mut cluster, [leader, follower, _]) = start_cluster();
+    cluster.filter = Box::new(move |from, _, message| match message {
+        Some(GroupMessage::VoteRequest { .. }) if from != leader => Route::Drop,
+        _ => Route::Deliver,
+    });
+    delay_outgoing_links(&mut cluster, leader);
+    // Each of the two attempts takes the successor's term, and the next one of the leader.
+    let term_count = count_terms_under_load(&mut cluster, follower, seconds(60));
+    assert!((2..=4).contains(&term_count), "{term_count} terms");
+}
+
+const PREFERRED_NODE: usize = 2;
+
+/// Returns a cluster that [`PREFERRED_NODE`] leads because of its priority.
+fn start_cluster_with_priority() -> Cluster {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.nodes[PREFERRED_NODE].leader_priority = 1;
+    cluster.restart(PREFERRED_NODE);
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.get_leader(), PREFERRED_NODE);
+    cluster
+}
+
+fn is_preferred_node_leading(cluster: &Cluster) -> bool {
+    cluster.find_leader() == Some(PREFERRED_NODE)
+}
+
+#[test]
+fn failed_link_between_two_followers_leaves_every_node_ready() {
+    let (mut cluster, [leader, near, distant]) = start_cluster();
+    cluster.make_node_distant(distant);
+    cluster.run_for(seconds(20));
+    assert!(cluster.get_leader() == leader && cluster.is_converged());
+    cluster.blocked_links.extend([(near, distant), (distant, near)]);
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(leader) && cluster.is_ready(near));
+    assert!(cluster.is_ready(distant), "the new leader cannot reach the distant voter");
+}
+
+#[test]
+fn leader_that_handed_over_for_a_stalled_disk_does_not_return_by_priority_within_30_s() {
+    let mut cluster = start_cluster_with_priority();
+    cluster.nodes[PREFERRED_NODE].sync_latency = milliseconds(1500);
+    let has_other_leader =
+        |cluster: &Cluster| cluster.find_leader().is_some_and(|leader| leader != PREFERRED_NODE);
+    assert!(cluster.run_load_until(seconds(10), has_other_leader));
+    cluster.nodes[PREFERRED_NODE].sync_latency = milliseconds(1);
+    let has_returned = cluster.run_load_until(seconds(30), is_preferred_node_leading);
+    assert!(!has_returned, "a stalled leader returns without backoff");
+}
+
+#[test]
+fn transfer_to_the_current_leader_outranks_a_priority_for_another_minute() {
+    let mut cluster = start_cluster_with_priority();
+    assert_eq!(transfer_leadership(&mut cluster, 0, 1), Ok(()));
+    assert!(!cluster.run_until(seconds(50), is_preferred_node_leading));
+    assert_eq!(transfer_leadership(&mut cluster, 0, 1), Ok(()));
+    let has_moved = cluster.run_until(seconds(59), is_preferred_node_leading);
+    assert!(!has_moved, "a transfer to the current leader has no effect");
+}
+
+#[test]
+fn leader_that_cannot_reach_a_member_hands_over_despite_its_priority() {
+    let mut cluster = start_cluster_with_priority();
+    let replica = cluster.add_ready_replica();
+    cluster.blocked_links.extend([(PREFERRED_NODE, replica), (replica, PREFERRED_NODE)]);
+    cluster.run_for(seconds(10));
+    assert!(!cluster.run_until(seconds(60), |cluster| !cluster.is_ready(replica)));
+    cluster.heal();
+    assert!(cluster.run_until(seconds(10), is_preferred_node_leading));
 }

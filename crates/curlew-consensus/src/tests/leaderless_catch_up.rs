@@ -1,6 +1,9 @@
 //! A restarted voter that lacks committed entries, beside a voter that has the newest log and cannot win.
 
-use super::cluster::{Cluster, milliseconds, seconds};
+use bytes::Bytes;
+
+use super::cluster::{Cluster, LinkFault, milliseconds, seconds};
+use super::placement::transfer_leadership;
 
 /// Where the other voters keep the entries that the restarted one has missed.
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +66,8 @@ fn voter_that_reaches_only_followers_does_not_depose_their_leader() {
     let mut cluster = Cluster::start(5, 0);
     let leader = cluster.get_leader();
     let (restarted, term) = (cluster.get_others(&[leader])[0], cluster.get_status(leader).term);
+    // The leader would otherwise hand over by choice, to a voter that reaches every member.
+    assert_eq!(transfer_leadership(&mut cluster, leader, leader), Ok(()));
     cluster.kill(restarted);
     cluster.commit(5);
     cluster.blocked_links.extend([(leader, restarted), (restarted, leader)]);
@@ -74,4 +79,42 @@ fn voter_that_reaches_only_followers_does_not_depose_their_leader() {
     cluster.heal();
     cluster.wait_until_converged();
     assert_eq!((cluster.get_leader(), cluster.get_status(leader).term), (leader, term));
+}
+
+/// Gives the leader's outgoing links `fault`, and proposes `size_bytes` that they cannot deliver in time.
+pub(super) fn propose_behind_fault(
+    cluster: &mut Cluster,
+    leader: usize,
+    fault: LinkFault,
+    size_bytes: usize,
+) {
+    cluster.link_faults.extend(cluster.get_others(&[leader]).into_iter().map(|to| ((leader, to), fault)));
+    cluster.call(leader, |consensus, now| {
+        let writable = consensus.get_status().writable.unwrap();
+        consensus.propose(now, writable.term, writable.generation, Bytes::from(vec![1; size_bytes])).unwrap()
+    });
+    cluster.run_for(milliseconds(100));
+}
+
+#[test]
+fn restarted_voters_elect_beside_a_former_leader_whose_uncommitted_entry_cannot_arrive() {
+    for (node_count, stopped_count, restarted_count) in
+        [(3, 0, 1), (3, 0, 2), (5, 0, 2), (5, 1, 1), (5, 0, 4)]
+    {
+        for seed in 0..3 {
+            let mut cluster = Cluster::start(node_count, seed);
+            let leader = cluster.get_leader();
+            let others = cluster.get_others(&[leader]);
+            let restarted = &others[..restarted_count];
+            cluster.commit(3);
+            others[..restarted_count + stopped_count].iter().for_each(|&index| cluster.kill(index));
+            propose_behind_fault(&mut cluster, leader, LinkFault::MaxMessageBytes(1400), 8000);
+            let committed_index = cluster.get_committed_index();
+            restarted.iter().for_each(|&index| cluster.restart(index));
+            let has_committed = cluster.run_until(seconds(20), |cluster| {
+                cluster.get_process(others[0]).state.applied.index > committed_index
+            });
+            assert!(has_committed, "{restarted_count} of {node_count}, seed {seed}: {}", cluster.describe());
+        }
+    }
 }

@@ -101,6 +101,42 @@ fn old_disk_loses_no_entry_whose_stalled_holder_does_not_know_of_its_commit() {
 }
 
 #[test]
+fn old_disks_lose_no_entry_of_a_former_leader_that_a_silent_successor_has_committed() {
+    let mut cluster = Cluster::start(5, 0);
+    let holder = cluster.get_leader();
+    let [successor, first_old, second_old, behind] = [1, 2, 3, 4].map(|offset| (holder + offset) % 5);
+    cluster.run_for(seconds(1));
+    let images = [first_old, second_old].map(|index| (index, cluster.nodes[index].capture_image()));
+    cluster.isolate(&[holder, successor]);
+    cluster.isolate(&[behind]);
+    let entry_index = cluster.propose(holder).unwrap();
+    cluster.run_for(milliseconds(10));
+    cluster.heal();
+    cluster.isolate(&[holder]);
+    cluster.isolate(&[behind]);
+    cluster.filter = Box::new(move |from, _, message| match message {
+        Some(GroupMessage::VoteRequest { .. }) if from != successor => Route::Drop,
+        _ => Route::Deliver,
+    });
+    cluster.wait_until("the successor commits the entry", |cluster| {
+        cluster.get_status(successor).commit_index > entry_index
+    });
+    cluster.run_for(seconds(2));
+    cluster.kill(successor);
+    images.iter().for_each(|(index, image)| roll_back(&mut cluster, *index, image));
+    cluster.heal();
+    cluster.filter = Box::new(move |from, _, message| match message {
+        Some(GroupMessage::Tail(_) | GroupMessage::VoteRequest { .. }) if from == holder => Route::Drop,
+        _ => Route::Deliver,
+    });
+    assert!(!cluster.run_until(seconds(20), |cluster| cluster.find_leader().is_some()));
+    cluster.heal();
+    // The cluster compares each node's entry at `entry_index` with the one that committed.
+    cluster.hashes.retain(|(_, index), _| *index <= entry_index);
+    cluster.wait_until_converged();
+}
+
+#[test]
 fn newest_log_that_cannot_win_only_delays_the_election() {
     let (mut cluster, [leader, ..]) = start_cluster::<3>();
     cluster.isolate(&[leader]);

@@ -1,6 +1,5 @@
 //! The source and the number of a returning node's checkpoint transfers.
 
-use super::{add_replica, make_node_distant};
 use crate::tests::cluster::{Cluster, LinkFault, milliseconds, seconds};
 use crate::tests::disk_faults::{compact_everywhere, start_cluster};
 use crate::tests::node::Checkpoint;
@@ -18,8 +17,8 @@ fn get_checkpoint_index(cluster: &Cluster, index: usize) -> u64 {
 #[should_panic(expected = "known issue: a voter fetches from a distant replica")]
 fn voter_that_the_majority_needs_fetches_from_the_near_leader() {
     let (mut cluster, [leader, returning, failing]) = start_cluster();
-    let replica = add_replica(&mut cluster);
-    make_node_distant(&mut cluster, replica);
+    let replica = cluster.add_ready_replica();
+    cluster.make_node_distant(replica);
     cluster.link_faults.insert((replica, returning), LinkFault::BytesPerSecond(100_000.0));
     cluster.kill(returning);
     cluster.commit(5);

@@ -1,6 +1,5 @@
 //! What a forced recovery loses, commits and reports.
 
-use super::add_replica;
 use crate::tests::cluster::seconds;
 use crate::tests::disk_faults::{compact_everywhere, start_cluster};
 use crate::tests::operator::{readmit_member, recover_on, wait_until_sealed};
@@ -24,7 +23,7 @@ fn lost_members_commit_nothing_after_a_recovery() {
 #[should_panic(expected = "known issue: a standby lacks a committed entry")]
 fn standby_failover_keeps_every_committed_entry() {
     let (mut cluster, [leader, ..]) = start_cluster::<3>();
-    let standby = add_replica(&mut cluster);
+    let standby = cluster.add_ready_replica();
     cluster.isolate(&[standby]);
     cluster.propose(leader).unwrap();
     cluster.run_for(seconds(1));
@@ -60,7 +59,7 @@ fn recovery_reports_the_seq_of_a_standby_that_has_only_a_checkpoint() {
     let (mut cluster, [leader, ..]) = start_cluster::<3>();
     let expected_seq = cluster.get_process(leader).state.last_seq;
     compact_everywhere(&mut cluster);
-    let standby = add_replica(&mut cluster);
+    let standby = cluster.add_ready_replica();
     assert_eq!(cluster.get_count("checkpoint installed"), 1);
     (0..3).for_each(|index| cluster.kill(index));
     recover_on(&mut cluster, standby);
