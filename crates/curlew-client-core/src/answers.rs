@@ -142,7 +142,7 @@ impl ClientCore {
         else {
             unreachable!("only a connecting client handles a welcome");
         };
-        if !self.check_subject(|client_subject| client_subject.accept_welcome(subject)) {
+        if !self.check_subject(now, |client_subject| client_subject.accept_welcome(subject)) {
             return;
         }
         let (handshake_time, has_other_endpoint) =

@@ -143,6 +143,9 @@ pub struct ClientCore {
     gap_seq: Seq,
     /// The failures that wait for the deletion of their saved mutations.
     unsaved_failures: Vec<(RequestId, CallError)>,
+    /// The saved outcomes of earlier clients, until this one has proved to be their owner.
+    withheld_outcomes: BTreeMap<RequestId, Reply>,
+    has_closed_with_unsaved_mutations: bool,
     /// The wall clock less the monotonic one, at the last check.
     wall_clock_offset: Option<Duration>,
     ignored_event_count: u64,
@@ -193,6 +196,8 @@ impl ClientCore {
             needs_read_barrier: false,
             gap_seq: Seq(0),
             unsaved_failures: Vec::new(),
+            withheld_outcomes: BTreeMap::new(),
+            has_closed_with_unsaved_mutations: false,
             wall_clock_offset: None,
             ignored_event_count: 0,
             commands: VecDeque::new(),
@@ -275,7 +280,7 @@ impl ClientCore {
     pub fn handle_token(&mut self, now: Duration, token: Result<String, String>) {
         match token {
             Ok(token) => {
-                if !self.check_subject(|subject| subject.accept_token(&token)) {
+                if !self.check_subject(now, |subject| subject.accept_token(&token)) {
                     return;
                 }
                 self.token.set_value(token);
@@ -298,6 +303,7 @@ impl ClientCore {
         }
         if self.token.start_due_fetch(now) {
             self.refuse_unbound_mutations();
+            self.apply_verification(now);
             self.commands.push_back(Command::FetchToken);
         }
         while let Some(id) = self.requests.find_expired(now) {
@@ -405,10 +411,13 @@ impl ClientCore {
     }
 
     /// Closes the client and returns `false` if `accept` does, because its requests belong to another user.
-    fn check_subject(&mut self, accept: impl FnOnce(&mut ClientSubject) -> bool) -> bool {
+    fn check_subject(&mut self, now: Duration, accept: impl FnOnce(&mut ClientSubject) -> bool) -> bool {
+        if self.is_closed() {
+            return false;
+        }
         let previous_identity = self.subject.create_identity(self.epoch);
         if accept(&mut self.subject) {
-            self.requests.set_saves_deferred(self.subject.has_unverified_issuer());
+            self.apply_verification(now);
             if self.subject.create_identity(self.epoch) != previous_identity {
                 self.save_identity();
             }
@@ -417,8 +426,9 @@ impl ClientCore {
         let error =
             CallError::system(SystemCode::InvalidToken, "the token must have the subject of the client");
         // The saved state is another user's, so this client's own mutations must not stay in it.
+        self.abandon_deferred_mutations(&error);
         for id in self.requests.list_ids() {
-            if self.subject.has_unverified_issuer()
+            if self.subject.is_unverified()
                 && self.requests.get_mut(id).is_some_and(|request| !request.may_have_run())
             {
                 self.abandon_request(id, error.clone());

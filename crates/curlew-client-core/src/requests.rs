@@ -152,6 +152,7 @@ pub(crate) struct Requests {
     unprepared_ids: BTreeSet<RequestId>,
     /// While saves are deferred, the pending mutations that are kept out of the store.
     deferred_ids: Option<BTreeSet<RequestId>>,
+    are_restored_timeouts_stopped: bool,
     /// How many mutations have failed while they were kept out of the store.
     pub(crate) deferred_failure_count: u64,
 }
@@ -264,25 +265,31 @@ impl Requests {
     }
 
     /// Keeps new mutations out of the store if `is_deferred`, and otherwise saves those that were kept out.
-    /// Meanwhile the restored mutations may be another user's, and so do not time out.
     pub(crate) fn set_saves_deferred(&mut self, is_deferred: bool) {
-        if is_deferred == self.deferred_ids.is_some() {
-            return;
-        }
-        // No `welcome` has been accepted, so only a restored mutation has an attempt.
-        for (&id, request) in self.pending.iter().filter(|(_, request)| request.unrefused_attempt_count > 0) {
-            if is_deferred {
-                self.deadlines.remove(&(request.base_deadline, id));
-            } else {
-                self.deadlines.insert((request.base_deadline, id));
-            }
-        }
         if is_deferred {
             self.deferred_ids.get_or_insert_default();
             return;
         }
         for id in self.deferred_ids.take().unwrap_or_default() {
             self.save_mutation(id, None);
+        }
+    }
+
+    /// Stops the timeouts of the restored mutations if `is_stopped`, and otherwise starts stopped ones anew.
+    pub(crate) fn set_restored_timeouts_stopped(&mut self, now: Duration, is_stopped: bool) {
+        if std::mem::replace(&mut self.are_restored_timeouts_stopped, is_stopped) == is_stopped {
+            return;
+        }
+        // No request has been sent, so only a restored mutation has an attempt.
+        for (&id, request) in
+            self.pending.iter_mut().filter(|(_, request)| request.unrefused_attempt_count > 0)
+        {
+            self.deadlines.remove(&(request.base_deadline, id));
+            if !is_stopped {
+                request.base_deadline =
+                    now.saturating_add(request.timeout).saturating_sub(self.transfer_time);
+                self.deadlines.insert((request.base_deadline, id));
+            }
         }
     }
 

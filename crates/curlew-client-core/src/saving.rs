@@ -41,28 +41,43 @@ impl ClientCore {
         self.epoch = state.identity.as_ref().map(|identity| identity.epoch).unwrap_or_default();
         self.needs_read_barrier = true;
         let has_new_identity = state.identity != Some(self.subject.create_identity(self.epoch));
-        let replies =
-            state.outcomes.iter().map(|(&id, outcome)| Notification::Reply { id, reply: outcome.to_reply() });
-        self.notifications.extend(replies);
+        self.withheld_outcomes =
+            state.outcomes.iter().map(|(&id, outcome)| (id, outcome.to_reply())).collect();
         self.requests.restore_mutations(now, state, &self.config);
-        self.requests.set_saves_deferred(self.subject.has_unverified_issuer());
+        self.apply_verification(now);
         if has_new_identity {
             self.save_identity();
         }
         Ok(())
     }
 
+    /// Until the client has proved to be the state's owner, what earlier clients saved neither times out nor is
+    /// reported. New mutations wait for that proof too, because the next client would send them as that owner. A client
+    /// that gets no token, because its provider fails or it closes first, has only the choice of store to go by.
+    pub(crate) fn apply_verification(&mut self, now: Duration) {
+        let is_unverified = self.subject.is_unverified();
+        let is_token_expected = self.token.is_missing() && !self.token.has_repeated_fetch();
+        self.requests.set_restored_timeouts_stopped(now, is_unverified);
+        self.requests.set_saves_deferred(is_unverified && (self.subject.has_token() || is_token_expected));
+        if !is_unverified {
+            let outcomes = std::mem::take(&mut self.withheld_outcomes);
+            self.notifications
+                .extend(outcomes.into_iter().map(|(id, reply)| Notification::Reply { id, reply }));
+        }
+    }
+
     /// Reports that the application has read the outcome of call `id`, which then leaves the store.
     pub fn acknowledge_outcome(&mut self, now: Duration, id: RequestId) {
         let is_closed = self.is_closed();
-        if let Some(queue) = self.requests.get_save_queue()
+        if !self.withheld_outcomes.contains_key(&id)
+            && let Some(queue) = self.requests.get_save_queue()
             && queue.delete_outcome(id)
         {
             if is_closed { queue.request_write() } else { queue.request_delayed_write(now) }
         }
     }
 
-    /// Returns whether mutations are kept out of the store until a `welcome` shows that it is this token's user's.
+    /// Returns whether mutations are kept out of the store until the client has proved to be its owner.
     pub fn has_deferred_mutations(&self) -> bool {
         self.requests.find_deferred_mutation().is_some()
     }
@@ -70,6 +85,11 @@ impl ClientCore {
     /// Returns how many of those mutations have failed, and so were never saved.
     pub fn get_deferred_failure_count(&self) -> u64 {
         self.requests.deferred_failure_count
+    }
+
+    /// Returns whether the client has closed with such a mutation.
+    pub fn has_closed_with_unsaved_mutations(&self) -> bool {
+        self.has_closed_with_unsaved_mutations
     }
 
     /// Returns changes to write atomically and durably, if any are due. Then call [`finish_save`](Self::finish_save).
@@ -110,10 +130,24 @@ impl ClientCore {
         self.notifications.push_back(Notification::Reply { id, reply: error.into() });
     }
 
+    /// Fails the mutations that are kept out of the store, because the client closes.
+    pub(crate) fn abandon_deferred_mutations(&mut self, cause: &CallError) {
+        while let Some(id) = self.requests.find_deferred_mutation() {
+            self.has_closed_with_unsaved_mutations = true;
+            self.abandon_request(id, cause.clone());
+        }
+    }
+
     /// Ends the pending mutations, which stay saved for the next client unless their saves are deferred.
     pub(crate) fn close_saved_mutations(&mut self, cause: &CallError) {
-        while let Some(id) = self.requests.find_deferred_mutation() {
-            self.abandon_request(id, cause.clone());
+        if !self.subject.has_token() {
+            self.requests.set_saves_deferred(false);
+        }
+        self.abandon_deferred_mutations(cause);
+        for &id in self.withheld_outcomes.keys() {
+            let message = format!("the outcome stays saved for the owner of the store ({cause})");
+            let reply = CallError::system(SystemCode::OutcomeUnknown, message).into();
+            self.notifications.push_back(Notification::Reply { id, reply });
         }
         for id in self.requests.remove_saved_mutations() {
             self.notifications.push_back(Notification::Reply { id, reply: create_saved_error(cause).into() });

@@ -21,8 +21,9 @@ pub(crate) struct ClientSubject {
     cluster_subject: Option<Arc<str>>,
     /// The claims of the last accepted token.
     claims: Option<TokenClaims>,
-    /// Whether the first token has another issuer than the saved state, and no `welcome` has been accepted.
-    has_unverified_issuer: bool,
+    /// Whether the saved state has an owner that this client has not proved to be. The proof is an option that equals
+    /// the cluster's subject, a first token of the saved issuer, or a `welcome`.
+    is_unverified: bool,
 }
 
 impl ClientSubject {
@@ -34,8 +35,12 @@ impl ClientSubject {
         self.name.is_some()
     }
 
-    pub(crate) fn has_unverified_issuer(&self) -> bool {
-        self.has_unverified_issuer
+    pub(crate) fn is_unverified(&self) -> bool {
+        self.is_unverified
+    }
+
+    pub(crate) fn has_token(&self) -> bool {
+        self.claims.is_some()
     }
 
     pub(crate) fn create_identity(&self, epoch: Epoch) -> Identity {
@@ -49,6 +54,7 @@ impl ClientSubject {
         // An earlier library saved no `cluster_subject`, and accepted only a `welcome` with `subject`.
         let welcomed_subject = identity.subject.clone().filter(|_| identity.epoch != Epoch::default());
         self.cluster_subject = identity.cluster_subject.clone().or(welcomed_subject);
+        self.is_unverified = self.cluster_subject.is_some() && self.cluster_subject != identity.subject;
         self.accept_name(identity.subject.clone())
     }
 
@@ -60,7 +66,9 @@ impl ClientSubject {
         }
         let is_accepted = if self.accept_name(Some(claims.sub.clone())) {
             let is_same_issuer = *self.issuer.get_or_insert_with(|| claims.iss.clone()) == claims.iss;
-            self.has_unverified_issuer |= !is_same_issuer && self.claims.is_none();
+            if self.claims.is_none() {
+                self.is_unverified = !is_same_issuer;
+            }
             // Two issuers may share their subjects, which only a comparison of two `welcome` frames shows.
             is_same_issuer || self.cluster_subject.is_some()
         } else {
@@ -80,7 +88,7 @@ impl ClientSubject {
         let is_accepted = (has_prefix || self.accept_name(subject.clone()))
             && (self.cluster_subject.is_none() || self.cluster_subject == subject);
         if is_accepted {
-            (self.cluster_subject, self.issuer, self.has_unverified_issuer) = (subject, issuer, false);
+            (self.cluster_subject, self.issuer, self.is_unverified) = (subject, issuer, false);
         }
         is_accepted
     }

@@ -355,13 +355,18 @@ mod tests {
         client.shut_down();
         let later_id = client.request_save().unwrap();
         let batches = std::iter::repeat_with(|| client.wait_for_notifications());
-        let notifications = batches.take_while(|batch| !batch.is_empty()).flatten();
+        let notifications: Vec<_> = batches.take_while(|batch| !batch.is_empty()).flatten().collect();
+        // It answers the saves that are requested after the store is released.
+        let last_status =
+            notifications.iter().rfind(|item| matches!(item, NativeNotification::StoreStatus { .. }));
+        assert!(matches!(last_status, Some(NativeNotification::StoreStatus { error: Some(_) })));
         let saves: Vec<_> = notifications
+            .into_iter()
             .filter_map(|notification| match notification {
                 NativeNotification::SaveEnded { id, error } => Some((id, error.is_none())),
                 _ => None,
             })
             .collect();
-        assert_eq!(saves, [(earlier_id, false), (later_id, true)]);
+        assert_eq!(saves, [(earlier_id, false), (later_id, false)]);
     }
 }

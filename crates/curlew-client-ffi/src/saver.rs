@@ -10,6 +10,8 @@ use tokio::task::JoinHandle;
 use crate::NativeNotification;
 use crate::store::FileStore;
 
+const UNSAVED_ERROR: &str = "a mutation failed unsaved, before the client had proved to be the store's owner";
+
 struct SaveRequest {
     id: u64,
     /// The core's count at the time of the request.
@@ -28,7 +30,7 @@ pub(crate) struct Saver {
     /// The requests that wait for the next write.
     requests: Vec<SaveRequest>,
     last_request_id: u64,
-    /// Why the last write failed, if it did.
+    /// Why the last write failed, if it did, or `UNSAVED_ERROR` once the client has closed with an unsaved mutation.
     last_error: Option<String>,
 }
 
@@ -54,16 +56,20 @@ impl Saver {
         driver: &mut Driver,
         output: &mut Vec<NativeNotification>,
     ) -> bool {
+        let close_error = driver.core_mut().has_closed_with_unsaved_mutations().then_some(UNSAVED_ERROR);
+        if close_error.is_some() && self.last_error.is_none() {
+            self.set_error(close_error.map(Into::into), output);
+        }
         if let Some(write) = &mut self.write {
             let Poll::Ready(joined) = write.task.poll_unpin(context) else { return false };
             let (store, result) = joined.expect("a write does not panic");
             let (requests, now) = (std::mem::take(&mut write.requests), driver.now());
             driver.core_mut().finish_save(now, result.is_ok());
             (self.store, self.write) = (Some(store), None);
-            let error = result.err().map(|error| error.to_string());
-            if std::mem::replace(&mut self.last_error, error.clone()) != error {
-                output.push(NativeNotification::StoreStatus { error });
-            }
+            self.set_error(
+                result.err().map(|error| error.to_string()).or(close_error.map(Into::into)),
+                output,
+            );
             self.answer_requests(requests, driver, output);
             return true;
         }
@@ -83,6 +89,12 @@ impl Saver {
         true
     }
 
+    fn set_error(&mut self, error: Option<String>, output: &mut Vec<NativeNotification>) {
+        if std::mem::replace(&mut self.last_error, error.clone()) != error {
+            output.push(NativeNotification::StoreStatus { error });
+        }
+    }
+
     fn answer_requests(
         &self,
         requests: Vec<SaveRequest>,
@@ -91,8 +103,7 @@ impl Saver {
     ) {
         let failure_count = driver.core_mut().get_deferred_failure_count();
         output.extend(requests.into_iter().map(|SaveRequest { id, deferred_failure_count }| {
-            let error = (deferred_failure_count != failure_count)
-                .then(|| "a mutation failed unsaved, before a node had accepted the token's issuer".into());
+            let error = (deferred_failure_count != failure_count).then(|| UNSAVED_ERROR.into());
             NativeNotification::SaveEnded { id, error: error.or_else(|| self.last_error.clone()) }
         }));
     }

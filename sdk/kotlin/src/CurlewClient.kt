@@ -28,7 +28,10 @@ public class CurlewClient(urls: List<String>, private val options: ClientOptions
 
     public val state: StateFlow<ConnectionState> = DispatchedStateFlow(session.state)
 
-    /** Why the store's last write failed, or `null`. The client repeats the write, and mutations wait for it. */
+    /**
+     * Why the store's last write failed, or `null`. The client repeats the write, and mutations wait for it. It is also
+     * set if the client has closed with a mutation that it could not save yet.
+     */
     public val storeError: StateFlow<IOException?> = DispatchedStateFlow(session.storeError)
 
     /** The saved mutations whose outcomes no earlier client has read, in order. They run once, before this client's own. */

@@ -75,6 +75,7 @@ export class CurlewClient {
   private branchSuffix = "";
   private session = createSessionId();
   private readonly persistence: Persistence | undefined;
+  private providerCallCount = 0;
   private readonly deferredSaves = new DeferredSaves();
   private readonly memberships = new Memberships(() => this.persistence?.scheduleSave());
   /** Every event of every subscription up to this cursor was delivered, or a gap notice for it. */
@@ -127,7 +128,7 @@ export class CurlewClient {
       saved && {
         saveMutation: (request) => this.saveMutation(request),
         getLowestSavedId: (session) => saved.slot.getLowestSavedId(session),
-        mayBelongToOtherUser: (request) => this.subject.hasUnverifiedIssuer && isRestored(request),
+        mayBelongToOtherUser: (request) => this.subject.isUnverified && isRestored(request),
       },
     );
     this.liveStore = new LiveStore({
@@ -245,10 +246,23 @@ export class CurlewClient {
     }
   }
 
-  /** The next client would send a saved mutation as the state's user, who may not be this token's. */
+  /**
+   * The next client would send a saved mutation as the state's owner, so an unverified client waits for the proof.
+   * One that gets no token, because its provider fails or it closes first, has only the store's key to go by.
+   */
+  private get defersSaves(): boolean {
+    const isTokenExpected = this.providerCallCount === 1 && this.currentState.status !== "closed";
+    return this.subject.isUnverified && (this.subject.hasToken || isTokenExpected);
+  }
+
   private saveMutation(request: Request): void {
-    if (this.subject.hasUnverifiedIssuer) this.deferredSaves.addRequest(request);
+    if (this.defersSaves) this.deferredSaves.addRequest(request);
     else this.persistence?.saveMutation(request.id, captureMutation(request));
+  }
+
+  private retryDeferredSaves(): void {
+    if (!this.defersSaves)
+      for (const request of this.deferredSaves.takeRequests()) this.saveMutation(request);
   }
 
   private createPersistence(slot: OwnedSlot, options: PersistenceOptions): Persistence {
@@ -324,7 +338,7 @@ export class CurlewClient {
 
   /** Ends the restored mutations that had failed, once they are known to be this user's. */
   private reportSavedFailures(): void {
-    if (!this.subject.isConfirmed || this.currentState.status === "closed") return;
+    if (this.subject.isUnverified || this.currentState.status === "closed") return;
     for (const request of this.requests.listRequests()) {
       if (request.body.kind === "mutation" && request.body.failure)
         this.requests.abandonRequest(request, new CurlewError(request.body.failure));
@@ -388,7 +402,7 @@ export class CurlewClient {
     const wasDeferred = this.deferredSaves.failRequest(request, cause);
     if (this.persistence && isRetriedMutation(request) && isNotExecuted && !wasDeferred) {
       // The mutation of another subject than the saved state's leaves the slot at once.
-      const isKept = this.subject.isConfirmed || !this.subject.isKnown || cause.code !== "invalid_token";
+      const isKept = !this.subject.isUnverified || cause.code !== "invalid_token";
       error = await this.persistence.saveFailure(request.id, isKept ? captureMutation(request) : null, cause);
     }
     this.reportOutcome(request, () => reject(error));
@@ -419,6 +433,7 @@ export class CurlewClient {
       if (request.body.kind === "mutation" && !isRestored(request))
         this.requests.abandonRequest(request, createSystemError("invalid_token", message));
     }
+    if (++this.providerCallCount === 2) this.retryDeferredSaves();
     return provider.call(this.options);
   }
 
@@ -430,15 +445,20 @@ export class CurlewClient {
 
   /** Closes the client and returns `false` if `accept` does, because its requests belong to another user. */
   private checkSubject(accept: () => boolean): boolean {
-    const previousText = JSON.stringify(this.subject.saved);
+    const [previousText, wasUnverified] = [JSON.stringify(this.subject.saved), this.subject.isUnverified];
     if (accept()) {
       if (JSON.stringify(this.subject.saved) !== previousText) this.persistence?.scheduleSave();
-      if (this.persistence) this.reportSavedFailures();
+      if (wasUnverified && !this.subject.isUnverified) {
+        for (const request of this.requests.listRequests().filter(isRestored))
+          this.requests.restartTimeout(request);
+        this.retryDeferredSaves();
+        this.reportSavedFailures();
+      }
       return true;
     }
     const error = createSystemError("invalid_token", "the token must have the subject of the client");
     // The saved state is another user's, so this client's own mutations must not stay in it.
-    for (const request of this.subject.isConfirmed ? [] : this.requests.listRequests()) {
+    for (const request of this.subject.isUnverified ? this.requests.listRequests() : []) {
       if (!isRestored(request)) this.requests.abandonRequest(request, error);
     }
     this.closeWith(error);
@@ -447,7 +467,6 @@ export class CurlewClient {
 
   private handleWelcome({ name, epoch, branch, subject = null }: WelcomeFrame): void {
     if (!this.checkSubject(() => this.subject.acceptWelcome(subject))) return;
-    for (const request of this.deferredSaves.takeRequests()) this.saveMutation(request);
     this.node = name;
     this.isWelcoming = true;
     if (epoch !== this.epoch) this.enterEpoch(epoch);
@@ -684,6 +703,7 @@ export class CurlewClient {
     this.resumeTimer.cancel();
     this.requests.cancelTimers();
     this.currentState = { status: "closed", error };
+    this.retryDeferredSaves();
     const reportClosure = () => {
       for (const request of this.requests.listRequests()) this.requests.abandonRequest(request, error);
       this.setState(this.currentState);
@@ -696,6 +716,8 @@ export class CurlewClient {
   }
 
   private setState(state: ConnectionState): void {
+    // A listener that the caller ran may have closed the client.
+    if (this.currentState.status === "closed" && state !== this.currentState) return;
     this.currentState = state;
     for (const listener of [...this.stateListeners]) {
       // An earlier listener may have changed the state again, and the later change was reported.

@@ -1,4 +1,4 @@
-// The mutations that are kept out of a store until a `welcome` shows that it belongs to the token's user.
+// The mutations that are kept out of a store while the client waits for the proof that it is that store's owner.
 
 import type { Request } from "./requests.ts";
 

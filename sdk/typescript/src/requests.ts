@@ -97,7 +97,7 @@ export function captureMutation({ frameId, timeoutMs, body }: Request): SavedMut
 export interface MutationStorage {
   saveMutation(request: Request): void;
   getLowestSavedId(session: string): number | undefined;
-  /** Returns whether `request` may be another user's saved mutation, whose timeout then starts again. */
+  /** Returns whether `request` may be another user's saved mutation, which does not time out before `restartTimeout`. */
   mayBelongToOtherUser(request: Request): boolean;
 }
 
@@ -274,6 +274,10 @@ export class Requests {
     return request;
   }
 
+  restartTimeout(request: Request): void {
+    this.startDeadlineTimer(request, request.timeoutMs);
+  }
+
   extendTimeouts(transferMs: number): void {
     this.transferMs += transferMs;
   }
@@ -282,8 +286,7 @@ export class Requests {
     const creditedMs = this.transferMs;
     request.deadlineTimer.start(delayMs, () => {
       if (this.transferMs > creditedMs) return this.startDeadlineTimer(request, this.transferMs - creditedMs);
-      if (this.storage?.mayBelongToOtherUser(request))
-        return this.startDeadlineTimer(request, request.timeoutMs);
+      if (this.storage?.mayBelongToOtherUser(request)) return;
       const message = `no node answered within timeoutMs (${request.timeoutMs})`;
       this.abandonRequest(request, request.lastError ?? createSystemError("unavailable", message));
       this.onReady();

@@ -24,15 +24,23 @@ export function canAdoptMutations(client: SavedSubject, slot: SavedSubject): boo
 
 /** Each `accept` method returns `false` for another user. */
 export class ClientSubject {
-  /** Whether this client's own options or token have named the user, and not only the saved state. */
-  isConfirmed = false;
-  /** Whether the first token has another issuer than the saved state, and no `welcome` has been accepted. */
-  hasUnverifiedIssuer = false;
+  /**
+   * Whether the saved state has an owner that this client has not proved to be. The proof is an option that equals the
+   * cluster's subject, a first token of the saved issuer, or a `welcome`. Until then, the client leaves what earlier
+   * clients saved as it is.
+   */
+  isUnverified: boolean;
   /** The claims of the last accepted token. */
   private claims: TokenClaims | undefined;
   private hasOption = false;
 
-  constructor(readonly saved: SavedSubject = {}) {}
+  constructor(readonly saved: SavedSubject = {}) {
+    this.isUnverified = this.isKnown;
+  }
+
+  get hasToken(): boolean {
+    return this.claims !== undefined;
+  }
 
   get isKnown(): boolean {
     return this.saved.subject !== undefined;
@@ -42,7 +50,7 @@ export class ClientSubject {
   acceptOption(subject: Subject): boolean {
     this.hasOption = true;
     if (!this.acceptName(subject)) return false;
-    this.isConfirmed = true;
+    this.isUnverified = (this.saved.clusterSubject ?? subject) !== subject;
     return true;
   }
 
@@ -52,8 +60,7 @@ export class ClientSubject {
     if (this.acceptName(claims.sub)) {
       saved.issuer ??= claims.iss;
       const isSameIssuer = claims.iss === saved.issuer;
-      this.isConfirmed = isSameIssuer || (this.isConfirmed && this.claims !== undefined);
-      this.hasUnverifiedIssuer ||= !isSameIssuer && this.claims === undefined;
+      if (this.claims === undefined) this.isUnverified = !isSameIssuer;
       // Two issuers may share their subjects, which only a comparison of two `welcome` frames shows.
       if (!isSameIssuer && saved.clusterSubject === undefined) return false;
     } else if (!(this.hasOption && saved.subject?.endsWith(claims.sub))) {
@@ -70,8 +77,7 @@ export class ClientSubject {
     if (saved.clusterSubject !== undefined && saved.clusterSubject !== subject) return false;
     saved.clusterSubject = subject;
     if (saved.issuer !== undefined && claims) saved.issuer = claims.iss;
-    this.isConfirmed = true;
-    this.hasUnverifiedIssuer = false;
+    this.isUnverified = false;
     return true;
   }
 

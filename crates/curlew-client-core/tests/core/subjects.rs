@@ -8,6 +8,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{ENDPOINT_COUNT, EPOCH, Harness, create_reply, create_welcome};
 
+fn create_token(issuer: &str) -> String {
+    let claims = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"iss": "{issuer}", "sub": "ann"}}"#));
+    format!("header.{claims}.signature")
+}
+
 /// Runs a client of `issuer`'s user `ann` with one mutation, and returns how many mutations it sends.
 fn run_client(state: &mut SavedState, option: &str, issuer: &str, cluster_subject: Option<&str>) -> usize {
     let config = CoreConfig { subject: Some(option.into()), ..CoreConfig::default() };
@@ -21,8 +26,7 @@ fn run_client(state: &mut SavedState, option: &str, issuer: &str, cluster_subjec
     };
     harness.start_mutation();
     save_changes(&mut harness);
-    let claims = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"iss": "{issuer}", "sub": "ann"}}"#));
-    harness.core.handle_token(harness.now, Ok(format!("header.{claims}.signature")));
+    harness.core.handle_token(harness.now, Ok(create_token(issuer)));
     let mut welcome = create_welcome(EPOCH, None);
     if let ServerFrame::Welcome { subject, .. } = &mut welcome
         && cluster_subject.is_some()
@@ -80,8 +84,7 @@ fn start_with_other_issuer(state: &mut SavedState, issuer: &str) -> Harness {
 
 /// Starts a client with a fixed token of `issuer`'s user `ann` on `state`.
 fn restore_client(state: &SavedState, issuer: &str) -> Harness {
-    let claims = BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"iss": "{issuer}", "sub": "ann"}}"#));
-    let token = Some(format!("header.{claims}.signature"));
+    let token = Some(create_token(issuer));
     let config = CoreConfig { saves_outcomes: true, ..CoreConfig::default() };
     let mut harness = Harness::new(ClientCore::new(config, ENDPOINT_COUNT, token, 1));
     harness.core.restore_state(harness.now, state.clone()).unwrap();
@@ -132,20 +135,68 @@ fn a_saved_mutation_times_out_only_after_a_new_issuers_welcome() {
         *subject = Some("staff:ann".into());
     }
     harness.reconnect(welcome);
-    harness.advance_time(70_000);
+    harness.advance_time(29_000);
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+    harness.advance_time(2_000);
     assert_eq!(count_saved_mutations(&mut harness, &mut state), 0);
 }
 
-#[test]
-#[should_panic(expected = "known issue: another service's user gets a saved outcome")]
-fn another_services_user_gets_no_saved_outcome() {
+/// Starts a client with a token provider and the option `ann`, which lacks the prefix, on `state`.
+fn restore_without_token(state: &SavedState) -> Harness {
+    let config = CoreConfig { subject: Some("ann".into()), saves_outcomes: true, ..CoreConfig::default() };
+    let mut harness = Harness::new(ClientCore::with_token_provider(config, ENDPOINT_COUNT, 1));
+    harness.core.restore_state(harness.now, state.clone()).unwrap();
+    harness
+}
+
+fn create_staff_state() -> SavedState {
     let mut state = SavedState::default();
     run_client(&mut state, "ann", "staff", Some("staff:ann"));
+    state
+}
+
+#[test]
+fn another_services_user_gets_no_saved_outcome() {
+    let mut state = create_staff_state();
     let mut harness = restore_client(&state, "staff");
     harness.advance_time(70_000);
     count_saved_mutations(&mut harness, &mut state);
     assert_eq!(state.outcomes.len(), 1);
-    let log = restore_client(&state, "drivers").take_log();
-    assert!(log.is_empty() || log == ["1: outcome_unknown Unknown"], "{log:?}");
-    assert!(log.is_empty(), "known issue: another service's user gets a saved outcome");
+    for mut harness in [restore_client(&state, "drivers"), restore_without_token(&state)] {
+        assert_eq!(harness.take_log(), [""; 0]);
+        harness.core.close();
+        harness.core.acknowledge_outcome(harness.now, 1);
+        count_saved_mutations(&mut harness, &mut state);
+        assert_eq!(state.outcomes.len(), 1);
+    }
+    let mut harness = restore_without_token(&state);
+    harness.core.handle_token(harness.now, Ok(create_token("staff")));
+    assert_eq!(harness.take_log(), ["1: outcome_unknown Unknown"]);
+}
+
+#[test]
+fn no_saved_mutation_times_out_in_a_client_without_a_token() {
+    let mut state = create_staff_state();
+    let mut harness = restore_without_token(&state);
+    harness.advance_time(70_000);
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+}
+
+#[test]
+fn a_mutation_that_precedes_the_first_token_is_saved_unless_that_is_another_services() {
+    type EndWait = fn(&mut Harness);
+    let cases: [(EndWait, usize); 4] = [
+        (|harness| harness.core.handle_token(harness.now, Ok(create_token("drivers"))), 1),
+        (|harness| harness.core.handle_token(harness.now, Ok(create_token("staff"))), 2),
+        (|harness| harness.advance_time(11_000), 2),
+        (|harness| harness.core.close(), 2),
+    ];
+    for (end_wait, expected_count) in cases {
+        let mut state = create_staff_state();
+        let mut harness = restore_without_token(&state);
+        harness.start_mutation();
+        assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+        end_wait(&mut harness);
+        assert_eq!(count_saved_mutations(&mut harness, &mut state), expected_count);
+    }
 }

@@ -210,3 +210,14 @@ test.each(createRange(1, 100))(
     expect(calls).toEqual(Array(mutationCount).fill({ outcome: "done" }));
   },
 );
+
+test("a client stays closed if a listener closes it at the loss of the connection", async () => {
+  const { harness, names } = await watchNames();
+  const optimistic = (store: OptimisticStore) => store.update(NAMES, () => ["mine"]);
+  trackOutcome(harness.client.mutate("write", {}, { optimistic, retry: false }));
+  names.query.subscribe(() => names.getSnapshot().isOptimistic || harness.client.close());
+  harness.socket.onclose?.();
+  await harness.advanceTime(5_000);
+  expect(harness.client.state.status).toBe("closed");
+  expect(harness.sockets).toHaveLength(1);
+});

@@ -85,16 +85,16 @@ describe("known issue", () => {
     expectKnownIssue(() => expect(names).toContain("later"));
   });
 
-  test("a mutation that precedes the first token does not run as the store's earlier user", async () => {
+  test("a mutation of a client that never gets a token does not run as the store's earlier user", async () => {
     const storage = new TestStorage();
     const startStaff = () => startClient(storage, {}, createToken("ann", "staff"));
     const staff = await startStaff();
     await staff.acceptConnection({ subject: "staff:ann" });
     await closeClient(staff);
-    const token = async () => createToken("ann", "drivers");
+    const token = () => Promise.reject(new Error("offline"));
     const driver = new Harness({ token, persistence: { store: await ClientStore.open(storage, "key") } });
     settleCall(driver.client.mutate("foreign"));
-    await vi.advanceTimersByTimeAsync(100);
+    await vi.advanceTimersByTimeAsync(1_000);
     await closeClient(driver);
     const next = await startStaff();
     settleCall(next.client.mutate("own"));

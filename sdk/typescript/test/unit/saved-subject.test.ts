@@ -1,7 +1,8 @@
 // Whose saved mutations a client sends, when login services prefix their subjects.
 
 import { expect, test, vi } from "vitest";
-import { settleCall } from "./harness.ts";
+import { ClientStore } from "../../src/index.ts";
+import { Harness, settleCall } from "./harness.ts";
 import { commitMutations, createToken, startClient, TestStorage } from "./saved-state.ts";
 
 /** Starts a client of `issuer`'s user `ann` with the mutation `name`. */
@@ -116,3 +117,66 @@ test.for(["fixed", "provided"])(
     expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
   },
 );
+
+const provideAfterDelay = (token: string) => () =>
+  new Promise<string>((resolve) => setTimeout(resolve, 500, token));
+const provideNothing = () => Promise.reject(new Error("offline"));
+
+test.for([undefined, "ann"])(
+  "a mutation that precedes another service's first token is never saved (option: %s)",
+  async (subject) => {
+    const storage = new TestStorage();
+    await saveMutation(storage, true);
+    const persistence = { store: await ClientStore.open(storage, "key") };
+    const token = provideAfterDelay(createToken("ann", "drivers"));
+    const { client } = new Harness({ token, subject, persistence });
+    const outcome = settleCall(client.mutate("foreign"));
+    for (const delayMs of [400, 400]) {
+      await vi.advanceTimersByTimeAsync(delayMs);
+      expect(storage.text).not.toContain("foreign");
+    }
+    client.close();
+    await vi.advanceTimersByTimeAsync(100);
+    expect(await outcome).toMatchObject({ outcome: "not_executed" });
+    expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
+  },
+);
+
+test.for([
+  ["the owner's token arrives", provideAfterDelay(createToken("ann", "staff")), false],
+  ["the provider fails", provideNothing, false],
+  ["the provider times out", () => new Promise<string>(() => {}), false],
+  ["the client closes", provideAfterDelay(createToken("ann", "staff")), true],
+] as const)("a mutation that precedes the first token is saved once %s", async ([, token, isClosed]) => {
+  const storage = new TestStorage();
+  await saveMutation(storage, true);
+  const { client } = await startClient(storage, {}, token);
+  settleCall(client.mutate("early"));
+  const savedText = client.saveState().then(() => storage.text);
+  if (isClosed) client.close();
+  await vi.advanceTimersByTimeAsync(11_000);
+  expect(await savedText).toContain("early");
+});
+
+test("no saved mutation times out in a client without a token", async () => {
+  const [storage, onRestoredMutation] = [new TestStorage(), vi.fn()];
+  await saveMutation(storage, true);
+  const { client } = await startClient(storage, { onRestoredMutation }, provideNothing);
+  await vi.advanceTimersByTimeAsync(70_000);
+  client.close();
+  await vi.advanceTimersByTimeAsync(100);
+  expect(onRestoredMutation).not.toHaveBeenCalled();
+  expect(await listCommittedNames(storage, "staff", "staff:ann")).toEqual(["saved", "own"]);
+});
+
+test("a saved mutation has its whole timeout after a new issuer's welcome", async () => {
+  const [storage, onRestoredMutation] = [new TestStorage(), vi.fn()];
+  await saveMutation(storage, true);
+  const harness = await startClient(storage, { onRestoredMutation }, createToken("ann", "renamed"));
+  await vi.advanceTimersByTimeAsync(50_000);
+  await harness.acceptConnection({ subject: "staff:ann" });
+  await vi.advanceTimersByTimeAsync(29_000);
+  expect(onRestoredMutation).not.toHaveBeenCalled();
+  await vi.advanceTimersByTimeAsync(2_000);
+  expect(onRestoredMutation).toHaveBeenCalledOnce();
+});
