@@ -7,12 +7,15 @@ export function encodeComparisonKey(value: unknown): string {
   return encodeValue(value, Object.keys);
 }
 
-/** As `encodeComparisonKey`, but ignores the order of keys, and the properties that are `undefined`. */
+/**
+ * As `encodeComparisonKey`, but ignores the order of the arguments, and the properties that are `undefined`. The order
+ * of an argument's own keys counts, because a handler sees that of a JSON value.
+ */
 export function encodeCallKey({ name, args = {} }: { name: string; args?: unknown }): string {
-  const listKeys = (fields: Record<string, unknown>) =>
-    Object.keys(fields)
-      .filter((key) => fields[key] !== undefined)
-      .sort();
+  const listKeys = (fields: Record<string, unknown>) => {
+    const keys = Object.keys(fields).filter((key) => fields[key] !== undefined);
+    return fields === args ? keys.sort() : keys;
+  };
   return encodeValue([name, args], listKeys);
 }
 

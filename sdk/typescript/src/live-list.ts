@@ -2,7 +2,7 @@
 
 import type { CurlewClient } from "./client.ts";
 import { LiveQuery } from "./live-query.ts";
-import { diffItems } from "./live-values.ts";
+import { diffItems, freezeNewParts, reuseEqualParts } from "./live-values.ts";
 import type { LiveQuerySnapshot, LiveStatus } from "./live-view.ts";
 import { checkPositive } from "./options.ts";
 import { encodeKey, getRowKey, type RowOrder, RowSorter } from "./row-order.ts";
@@ -38,6 +38,12 @@ interface Page<Row> {
   readonly query: LiveQuery<readonly Row[]>;
   readonly limit: number;
   unsubscribe?: (() => void) | undefined;
+  /** The snapshot at which a previous page has stopped, so that the next page's late results can overtake it. */
+  finalSnapshot?: LiveQuerySnapshot<readonly Row[]>;
+}
+
+function getPageSnapshot<Row>(page: Page<Row>): LiveQuerySnapshot<readonly Row[]> {
+  return page.finalSnapshot ?? page.query.getSnapshot();
 }
 
 function createEmptySnapshot(status: LiveStatus): LiveListSnapshot<never> {
@@ -50,8 +56,9 @@ export class LiveList<Row> {
   private readonly maxRowCount: number;
   private readonly sorter: RowSorter<Row>;
   private page: Page<Row>;
-  /** The page whose rows are shown until `page` has a result. */
+  /** The page whose rows are shown until `page` has a result that is as new. */
   private previousPage: Page<Row> | undefined;
+  private hasLoadedMore = false;
   private snapshot: LiveListSnapshot<Row> = createEmptySnapshot("loading");
   /** What `snapshot` was computed from: the snapshots of `page` and of the page whose rows are shown. */
   private sources: Record<"requested" | "shown", LiveQuerySnapshot<readonly Row[]>> | undefined;
@@ -80,8 +87,8 @@ export class LiveList<Row> {
   /** Returns the same object until the list changes. */
   readonly getSnapshot = (): LiveListSnapshot<Row> => {
     const requested = this.page.query.getSnapshot();
-    const shownPage = (requested.result === undefined && this.previousPage) || this.page;
-    const shown = shownPage.query.getSnapshot();
+    const shownPage = this.findShownPage();
+    const shown = getPageSnapshot(shownPage);
     if (requested !== this.sources?.requested || shown !== this.sources.shown) {
       this.sources = { requested, shown };
       this.snapshot = this.createSnapshot(requested, shownPage);
@@ -120,13 +127,22 @@ export class LiveList<Row> {
   readonly loadMore = (): void => {
     const { page, options } = this;
     if (options.pageSize === undefined) throw new TypeError("loadMore needs the option pageSize");
-    const hasResult = page.query.getSnapshot().result !== undefined;
-    (hasResult ? this.previousPage : page)?.unsubscribe?.();
-    if (hasResult) this.previousPage = page;
+    const isShown = this.findShownPage() === page && page.query.getSnapshot().result !== undefined;
+    (isShown ? this.previousPage : page)?.unsubscribe?.();
+    if (isShown) this.previousPage = page;
+    this.hasLoadedMore = true;
     this.page = this.createPage(page.limit + options.pageSize);
     this.updateSubscriptions();
     this.handleChange();
   };
+
+  private findShownPage(): Page<Row> {
+    const { page, previousPage } = this;
+    if (previousPage === undefined) return page;
+    const { result, status, seq } = page.query.getSnapshot();
+    const isAsNew = status === "live" || seq >= getPageSnapshot(previousPage).seq;
+    return result !== undefined && isAsNew ? page : previousPage;
+  }
 
   private createPage(limit: number): Page<Row> {
     const listCall = this.options.query;
@@ -148,9 +164,12 @@ export class LiveList<Row> {
   }
 
   private handleChange(): void {
-    if (this.page.query.getSnapshot().result !== undefined) {
-      this.previousPage?.unsubscribe?.();
+    const { page, previousPage } = this;
+    if (previousPage && this.findShownPage() === page) {
+      previousPage.unsubscribe?.();
       this.previousPage = undefined;
+    } else if (previousPage && page.query.getSnapshot().result !== undefined) {
+      previousPage.finalSnapshot ??= previousPage.query.getSnapshot();
     }
     if (this.options.onChange) this.client.runListener(() => this.reportRowChanges());
     for (const listener of [...this.listeners])
@@ -178,15 +197,15 @@ export class LiveList<Row> {
   }
 
   private createSnapshot(requested: LiveQuerySnapshot<unknown>, shownPage: Page<Row>): LiveListSnapshot<Row> {
-    const { result, committedResult, seq, isOptimistic } = shownPage.query.getSnapshot();
+    const { result, committedResult, seq, isOptimistic } = getPageSnapshot(shownPage);
     const failure = requested.error && { error: requested.error };
     if (result === undefined || committedResult === undefined)
       return { ...createEmptySnapshot(requested.status), ...failure };
     try {
       return {
         status: requested.status === "loading" ? "reloading" : requested.status,
-        committedResult: this.arrangeRows(committedResult, shownPage),
-        rows: this.arrangeRows(result, shownPage),
+        committedResult: this.arrangeRows(committedResult, shownPage, true),
+        rows: this.arrangeRows(result, shownPage, false),
         seq,
         ...failure,
         isOptimistic,
@@ -198,13 +217,19 @@ export class LiveList<Row> {
     }
   }
 
-  private arrangeRows(result: readonly Row[], page: Page<Row>): readonly Row[] {
+  private arrangeRows(result: readonly Row[], page: Page<Row>, isCommitted: boolean): readonly Row[] {
     if (!Array.isArray(result))
       throw new TypeError(`${this.options.query.name} must return an array of rows`);
     let rows = this.rowsByResult.get(result);
     if (rows === undefined) {
       rows = this.sorter.sortRows(result, page.query.fieldTypes);
       if (rows.length > this.maxRowCount) rows = rows.slice(0, this.maxRowCount);
+      if (this.hasLoadedMore) {
+        // Each page's watch has its own objects for equal rows.
+        const previousRows = isCommitted ? this.snapshot.committedResult : this.snapshot.rows;
+        rows = reuseEqualParts(previousRows, rows) as readonly Row[];
+        if (isCommitted) freezeNewParts(previousRows, rows);
+      }
       this.rowsByResult.set(result, rows);
     }
     return rows;

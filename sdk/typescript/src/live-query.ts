@@ -3,6 +3,7 @@
 import type { CurlewClient } from "./client.ts";
 import { encodeCallKey } from "./comparison-key.ts";
 import { CurlewError } from "./errors.ts";
+import { copyOuterArray } from "./live-values.ts";
 import { type LiveQuerySnapshot, type LiveView, LOADING_SNAPSHOT, type RetainedResult } from "./live-view.ts";
 import type { Call, FieldTypes } from "./protocol.ts";
 import type { QueryCall } from "./typed.ts";
@@ -23,6 +24,10 @@ export class LiveQuery<Result> {
   /** The snapshot while the call is not watched and has no result. */
   private readonly initialSnapshot: LiveQuerySnapshot<Result> = LOADING_SNAPSHOT;
   private retained: RetainedResult | undefined;
+  /** The last snapshot, and the view's snapshot that it copies. */
+  private last: Record<"shared" | "own", LiveQuerySnapshot<unknown>> | undefined;
+  /** Each live query has its own copy of a result's outer array, which the application may sort. */
+  private readonly arrayCopies = new WeakMap<unknown[], unknown>();
 
   constructor(
     private readonly client: CurlewClient,
@@ -45,8 +50,23 @@ export class LiveQuery<Result> {
 
   /** Returns the same object until the result or the status changes. */
   readonly getSnapshot = (): LiveQuerySnapshot<Result> => {
-    const snapshot = (this.findLoadedView() ?? this.retained)?.snapshot;
-    return (snapshot ?? this.initialSnapshot) as LiveQuerySnapshot<Result>;
+    const view = this.findLoadedView();
+    const shared = (view ?? this.retained)?.snapshot;
+    if (shared === undefined) return this.initialSnapshot;
+    if (shared !== this.last?.shared) {
+      const [result, committedResult] = [
+        this.copyResult(shared.result),
+        this.copyResult(shared.committedResult),
+      ];
+      const hasCopy = result !== shared.result || committedResult !== shared.committedResult;
+      this.last = {
+        shared,
+        own: hasCopy ? ({ ...shared, result, committedResult } as typeof shared) : shared,
+      };
+      // The view may be another live query's, and end without notice.
+      if (view && this.listenerCount === 0) this.retained = view.retainResult() ?? this.retained;
+    }
+    return this.last.own as LiveQuerySnapshot<Result>;
   };
 
   /**
@@ -72,6 +92,12 @@ export class LiveQuery<Result> {
     const view = this.findView();
     if (view) this.client.liveStore.reloadView(view);
   };
+
+  private copyResult(result: unknown): unknown {
+    if (!Array.isArray(result)) return result;
+    if (!this.arrayCopies.has(result)) this.arrayCopies.set(result, copyOuterArray(result));
+    return this.arrayCopies.get(result);
+  }
 
   private findView(): LiveView | undefined {
     return this.target && this.client.liveStore.findView(this.target.callKey);

@@ -1,6 +1,6 @@
 // The snapshot of one watched call: its committed result, with the optimistic updates that it does not reflect.
 
-import type { CurlewError } from "./errors.ts";
+import { type CurlewError, hasSystemCode } from "./errors.ts";
 import { copyOuterArray, reuseEqualParts } from "./live-values.ts";
 import {
   isAtOrAfter,
@@ -83,6 +83,7 @@ export class LiveView {
     readonly callKey: string,
   ) {}
 
+  /** Its outer arrays are shared and not frozen, so the application gets only copies of them. */
   get snapshot(): LiveQuerySnapshot<unknown> {
     return this.currentSnapshot;
   }
@@ -163,13 +164,15 @@ export class LiveView {
 
   private computeResults(context: ViewContext) {
     const { state, inputs, currentSnapshot: previous } = this;
-    const mayHaveUpdates = this.isTargetOf(context.updates) && state.error === undefined;
+    // A watch that was refused as `overloaded` is retried, and its next result ends the updates as usual.
+    const isLoadable = state.error === undefined || hasSystemCode(state.error, "overloaded");
+    const mayHaveUpdates = this.isTargetOf(context.updates) && isLoadable;
     const callKeys = mayHaveUpdates ? this.listCallKeys() : [];
     const updates = mayHaveUpdates ? context.updates.listUnreflectedUpdates(callKeys, this.position) : [];
     this.inputs = { result: state.result, updates };
 
     const hasSameResult = Object.is(inputs.result, state.result);
-    const committedResult = hasSameResult ? previous.committedResult : copyOuterArray(state.result);
+    const committedResult = state.result;
     const isOptimistic = updates.length > 0 && state.result !== undefined;
     if (!isOptimistic) return { result: committedResult, committedResult, isOptimistic };
 
@@ -189,12 +192,7 @@ export class LiveView {
         context.reportError(error);
       }
     }
-    result = reuseEqualParts(previous.result, result);
-    return {
-      result: result === previous.result ? result : copyOuterArray(result),
-      committedResult,
-      isOptimistic,
-    };
+    return { result: reuseEqualParts(previous.result, result), committedResult, isOptimistic };
   }
 
   private listCallKeys(): string[] {

@@ -246,11 +246,18 @@ export class Requests {
     }
   }
 
-  /** Fails the mutations of `ids`, which another client may send, and moves the unsent rest to `session`. */
+  /**
+   * Fails the mutations of `ids`, which another client may send, and the unsent ones that precede one of them. The
+   * later unsent ones move to `session`.
+   */
   surrenderMutations(ids: Set<number>, session: string, error: CurlewError): void {
+    const lastLostId = [...ids].reduce((left, right) => Math.max(left, right));
+    const message = "another client may have sent a later mutation, and the call has retry: false";
     for (const request of this.listRequests()) {
       if (ids.has(request.id)) this.abandonRequest(request, error);
-      else if (request.body.kind === "mutation" && !mayHaveRun(request)) request.body.session = session;
+      else if (request.body.kind !== "mutation" || mayHaveRun(request)) continue;
+      else if (request.canRetry || request.id > lastLostId) request.body.session = session;
+      else this.abandonRequest(request, createSystemError("call_skipped", message));
     }
   }
 

@@ -152,3 +152,23 @@ test.concurrent.for(DRIVER_NAMES)(
     expect(client.states.map(({ status }) => status)).not.toContain("reconnecting");
   },
 );
+
+test.concurrent.for(DRIVER_NAMES)(
+  "%s: the order of an argument's keys distinguishes two watches",
+  async (name, context) => {
+    const node = new ScriptedNode();
+    context.onTestFinished(() => node.close());
+    const client = await TestedClient.start(
+      name,
+      { urls: [await node.listen()], mintToken: async () => "opaque" },
+      context,
+    );
+    for (const sort of [
+      { fee: 1, eta: 1 },
+      { eta: 1, fee: 1 },
+    ]) {
+      client.sendRequest({ op: "watch", name: "listJobs", args: { sort } }).catch(() => {});
+      expect(JSON.stringify((await node.receiveFrame("watch")).args)).toBe(JSON.stringify({ sort }));
+    }
+  },
+);

@@ -4,6 +4,7 @@ import { expect, test, vi } from "vitest";
 import { LiveList, type LiveListOptions, type QueryCall } from "../../src/index.ts";
 import { LAST_MUTATION_ID_QUERY } from "../../src/protocol.ts";
 import { createRandom, createRange } from "../cluster/local-cluster.ts";
+import { createPosition } from "./harness.ts";
 import { LiveHarness, trackOutcome } from "./live-harness.ts";
 
 interface Row {
@@ -171,4 +172,60 @@ test("a sorted list equals a full sort after each of 500 seeded results with dup
     const formatRow = ({ title, id }: Row) => `${title}${id}`;
     expect(list.getSnapshot().rows.map(formatRow)).toEqual(result.map(formatRow).sort());
   }
+});
+
+/** Returns a list whose first page has changed at record 5, while its second page is loading. */
+async function changeRowDuringLoadMore() {
+  const onChange = vi.fn();
+  const { harness, list } = await openList({ pageSize: 1, onChange });
+  harness.deliverResults(1, { list: [{ id: 1, title: "old" }] });
+  const id = harness.getWatchId("list");
+  const changeFirstPage = (seq: number, title: string) =>
+    harness.socket.deliverFrame({
+      results: { ...createPosition(seq), updates: [{ id, result: [{ id: 1, title }] }], late: false },
+    });
+  list.loadMore();
+  changeFirstPage(5, "new");
+  return {
+    harness,
+    list,
+    changeFirstPage,
+    listChangedKeys: () => onChange.mock.calls.map(([{ key }]) => key),
+  };
+}
+
+test("loadMore returns to no earlier record, and ends although the larger page is always late", async () => {
+  const { harness, list, changeFirstPage, listChangedKeys } = await changeRowDuringLoadMore();
+  harness.deliverResults(2, { list: [{ id: 1, title: "old" }, { id: 2 }] }, true);
+  expect(list.getSnapshot()).toMatchObject({ status: "reloading", seq: 5, rows: [{ title: "new" }] });
+  changeFirstPage(9, "newest");
+  harness.deliverResults(6, { list: [{ id: 1, title: "new" }, { id: 2 }] }, true);
+  expect(list.getSnapshot()).toMatchObject({ seq: 6, rows: [{ title: "new" }, { id: 2 }] });
+  expect(listChangedKeys()).toEqual([1, 2]);
+});
+
+test("a second loadMore does not show the page that was behind", async () => {
+  const { harness, list } = await changeRowDuringLoadMore();
+  harness.deliverResults(2, { list: [{ id: 1, title: "old" }, { id: 2 }] }, true);
+  list.loadMore();
+  expect(list.getSnapshot()).toMatchObject({ seq: 5, rows: [{ title: "new" }] });
+});
+
+test("loadMore reports a concurrent change once, and keeps that row's object", async () => {
+  const { harness, list, listChangedKeys } = await changeRowDuringLoadMore();
+  const row = list.getRow(1);
+  harness.deliverResults(5, { list: [{ id: 1, title: "new" }, { id: 2 }] });
+  harness.deliverResults(6, { list: [{ id: 1, title: "new" }, { id: 3 }] });
+  expect(listChangedKeys()).toEqual([1, 2, 2, 3]);
+  expect(list.getRow(1)).toBe(row);
+});
+
+test("loadMore reports only the new rows of a page that another query watches", async () => {
+  const onChange = vi.fn();
+  const { harness, list } = await openList({ pageSize: 1, onChange });
+  harness.deliverResults(1, { list: createRows(1) });
+  harness.watchQuery("list", { zone: 1, limit: 2 });
+  harness.deliverResults(1, { list: createRows(1, 2) });
+  list.loadMore();
+  expect(onChange.mock.calls.map(([{ key }]) => key)).toEqual([2]);
 });

@@ -221,3 +221,16 @@ test("a client stays closed if a listener closes it at the loss of the connectio
   expect(harness.client.state.status).toBe("closed");
   expect(harness.sockets).toHaveLength(1);
 });
+
+test("an update stays while its watch is refused as overloaded, also after the commit", async () => {
+  const { harness, names, addName, listResults } = await watchNames();
+  const { id } = addName("mine");
+  await harness.acceptConnection();
+  harness.refuseWatch("names", "overloaded");
+  harness.deliverResults(1, { [LAST_ID]: 0 });
+  expect(names.getSnapshot()).toMatchObject({ status: "failed", result: ["mine"] });
+  harness.commitMutation(id, 2);
+  await harness.advanceTime(1_000);
+  harness.deliverResults(2, { names: ["mine"], [LAST_ID]: id });
+  expect(listResults()).toEqual(["", "mine?", "mine"]);
+});

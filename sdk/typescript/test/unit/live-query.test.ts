@@ -1,7 +1,7 @@
 // The results and statuses of live queries, and what a mutation waits for.
 
 import { expect, test, vi } from "vitest";
-import { ClientStore, LiveQuery } from "../../src/index.ts";
+import { ClientStore, LiveQuery, type OptimisticStore } from "../../src/index.ts";
 import { createErrorBody } from "./harness.ts";
 import { LiveHarness, trackOutcome } from "./live-harness.ts";
 import { TestStorage } from "./saved-state.ts";
@@ -307,4 +307,40 @@ test("a mutation that waits stays saved, so that a crash cannot lose its outcome
   await harness.advanceTime(50);
   expect(mutation.outcome).toBe("done");
   expect(storage.text).not.toContain("assignJob");
+});
+
+test("the order of keys distinguishes calls only inside an argument", async () => {
+  const harness = await LiveHarness.connect();
+  harness.watchQuery("rows", { zone: 1, sort: [{ title: 1, id: 1 }] });
+  harness.watchQuery("rows", { sort: [{ title: 1, id: 1, fee: undefined }], zone: 1 });
+  expect(harness.takeWatchedCalls()).toHaveLength(1);
+  harness.watchQuery("rows", { zone: 1, sort: [{ id: 1, title: 1 }] });
+  expect(harness.takeWatchedCalls()).toHaveLength(1);
+});
+
+test("reordering one live query's result changes neither another's nor a later one", async () => {
+  const harness = await LiveHarness.connect();
+  const [first, second] = [harness.watchQuery<number[]>("ids"), harness.watchQuery<number[]>("ids")];
+  harness.deliverResults(1, { ids: [1, 2] });
+  const addId = (id: number) => {
+    const optimistic = (store: OptimisticStore) =>
+      store.update<number[]>({ name: "ids" }, (ids) => [...ids, id]);
+    trackOutcome(harness.client.mutate("add", {}, { optimistic }));
+  };
+  first.getSnapshot().result?.reverse();
+  addId(3);
+  first.getSnapshot().result?.reverse();
+  expect(second.getSnapshot()).toMatchObject({ committedResult: [1, 2], result: [1, 2, 3] });
+  addId(4);
+  expect(first.getSnapshot().result).toEqual([1, 2, 3, 4]);
+});
+
+test("a live query without a listener keeps the result that an equal one has shown it", async () => {
+  const { harness, jobs } = await watchJobs();
+  const other = harness.watchQuery("jobs");
+  jobs.unsubscribe();
+  harness.deliverResults(6, { jobs: [] });
+  expect(jobs.getSnapshot().seq).toBe(6);
+  other.unsubscribe();
+  expect(jobs.getSnapshot()).toMatchObject({ status: "reloading", seq: 6, result: [] });
 });

@@ -3,7 +3,7 @@
 import { expect, test, vi } from "vitest";
 import { ClientStore } from "../../src/index.ts";
 import { createPosition, Harness, settleCall } from "./harness.ts";
-import { createToken, startClient, TestStorage } from "./saved-state.ts";
+import { commitNames, createToken, startAnn, startClient, TestStorage } from "./saved-state.ts";
 
 test("a mutation is sent only after it is saved, and a restart resends it before new ones", async () => {
   const storage = new TestStorage();
@@ -112,4 +112,25 @@ test("a mutation with retry: false is not saved, but follows an earlier one that
   expect(socket.takeFrames("mutate")).toMatchObject([{ previous: 0 }, { name: "moveLast", previous: 2 }]);
   expect(storage.text).toContain("accept");
   expect(storage.text).not.toContain("move");
+});
+
+test("a mutation with retry: false does not run after a later one that another client adopted", async () => {
+  const storage = new TestStorage();
+  // Another storage object on the same value is another process, which cannot see the owner's lock.
+  const owner = await startAnn(
+    Object.assign(new TestStorage(), {
+      getItem: () => storage.getItem(),
+      setItem: storage.setItem.bind(storage),
+    }),
+  );
+  const outcome = settleCall(owner.client.mutate("earlier", {}, { retry: false, timeoutMs: Infinity }));
+  settleCall(owner.client.mutate("later", {}, { timeoutMs: Infinity }));
+  settleCall(owner.client.mutate("last", {}, { retry: false, timeoutMs: Infinity }));
+  await vi.advanceTimersByTimeAsync(10);
+  expect(await commitNames(await startAnn(storage))).toEqual(["later"]);
+  // The owner notices the adoption while it is offline. Before that, the cluster would order both in one session.
+  owner.client.saveState().catch(() => {});
+  await vi.advanceTimersByTimeAsync(100);
+  expect(await commitNames(owner)).toEqual(["last"]);
+  expect(await outcome).toMatchObject({ code: "call_skipped", outcome: "not_executed" });
 });
