@@ -21,6 +21,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 The cluster version cannot keep a daily task from firing twice: switching the data at the finalization only moves the duplicate to that day.
 A stored due time that is no occurrence under the running binary's data now stands for the nearest occurrence within 3 hours, which is then skipped. That needs no stored wall-clock time, and costs one more search for each occurrence of a cron task.
 It cannot help a schedule whose occurrences are exactly the shift apart, such as `0 9,10 * * *`.
+A stored offset has since [replaced this rule](bugs/cron-deploy-skips-occurrence.md).
 
 ## Not built
 

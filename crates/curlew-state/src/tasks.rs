@@ -274,10 +274,7 @@ impl Task {
                 let shift_s = self
                     .due_offset_s
                     .and_then(|offset_s| offset_s.checked_sub(cron.find_revisable_offset_s(self.due_ms)?));
-                let revised_due_ms = match shift_s {
-                    Some(shift_s @ 1..) => self.due_ms.saturating_add(shift_s as u64 * 1000),
-                    _ => CronSchedule::find_revised_due_ms(self.due_ms, find_next_ms),
-                };
+                let revised_due_ms = self.due_ms.saturating_add(shift_s.unwrap_or(0).max(0) as u64 * 1000);
                 find_next_ms(time_ms.max(revised_due_ms))?
             }
         };
@@ -398,12 +395,16 @@ mod tests {
         const HOUR_MS: u64 = 3_600_000;
         const MIDNIGHT_MS: u64 = 20_000 * 24 * HOUR_MS;
         // The zone that scheduled the task stands for the data of another release.
-        for stored_zone in ["Etc/GMT-1", "Etc/GMT-2", "UTC", "Etc/GMT+1"] {
+        for stored_zone in ["Etc/GMT-1", "Etc/GMT-2", "Etc/GMT", "Etc/GMT+1"] {
             let create_cron =
                 |zone: &str| CronSchedule { expression: "0 9 * * *".into(), time_zone: zone.into() };
             let due_ms = create_cron(stored_zone).find_next_ms(MIDNIGHT_MS).unwrap();
-            let task =
-                Task::new(TaskId(1), Payload::NULL, due_ms, Recurrence::Cron(Box::new(create_cron("UTC"))));
+            let create_recurrence = |zone| Recurrence::Cron(Box::new(create_cron(zone)));
+            let stored = Task::new(TaskId(1), Payload::NULL, due_ms, create_recurrence(stored_zone));
+            let task = Task {
+                recurrence: create_recurrence("Etc/GMT"),
+                ..stored.add_due_offset(ClusterVersion::SECOND)
+            };
             let next = task.advance_occurrence(due_ms + 5).unwrap();
             assert_eq!(next.due_ms, MIDNIGHT_MS + 33 * HOUR_MS, "{stored_zone}");
         }

@@ -129,6 +129,33 @@ fn a_due_occurrence_and_its_pause_survive_a_change_of_kind_name_or_schedule() {
 }
 
 #[test]
+fn a_deploy_that_moves_a_due_cron_task_skips_no_occurrence_of_the_new_schedule() {
+    // Each is at 11:00 UTC, two hours after the old schedule.
+    let schedules = [("0 11 * * *", "UTC"), ("0 9 * * *", "Etc/GMT+2"), ("*/30 10 * * *", "Etc/GMT+1")];
+    let declare_schedule = |name, renamed_from, (expression, time_zone)| {
+        let mut manifest = declare_task(name, renamed_from, Some(expression), false);
+        manifest["tasks"][0]["cron"]["timeZone"] = json!(time_zone);
+        manifest
+    };
+    for (name, renamed_from) in [("pay", None), ("book", Some("pay"))] {
+        for schedule in schedules {
+            for mut fixture in [Fixture::new(), Fixture::at_first_cluster_version(Default::default())] {
+                let old_manifest = declare_schedule("pay", None, ("0 10 * * *", "Etc/GMT-1"));
+                fixture.deploy(old_manifest, &["jobs", "notes"]).unwrap();
+                let due_ms = fixture.overlay.get_next_task_time_ms().unwrap();
+                fixture.time_ms = due_ms + 60_000;
+                fixture.deploy(declare_schedule(name, renamed_from, schedule), &[]).unwrap();
+                let task = fixture.overlay.get_due_task(fixture.time_ms).unwrap();
+                assert_eq!(task.occurrence.due_ms, due_ms);
+                fixture.overlay.begin_task(fixture.time_ms, &task).commit_task(Ok(Payload::NULL));
+                let next_ms = fixture.drain().get_task_backlog().next_run_at_ms;
+                assert_eq!(next_ms, Some(due_ms + 2 * HOUR_MS), "{name} with {schedule:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn the_rollback_of_a_renamed_action_to_a_task_keeps_its_due_occurrence() {
     let mut fixture = create_fixture(declare_task("book", None, HOURLY, false));
     fixture.deploy(declare_task("pay", Some("book"), HOURLY, true), &[]).unwrap();

@@ -14,8 +14,6 @@ pub const DEFAULT_TIME_ZONE: &str = "UTC";
 
 /// How far ahead an occurrence may be. The 29th of February falls on each weekday within 40 years.
 const MAX_SEARCH_DURATION: SignedDuration = SignedDuration::from_hours(41 * 366 * 24);
-/// A revision of the zone data is assumed to move an occurrence by at most this much.
-const MAX_ZONE_REVISION_MS: u64 = 3 * 3_600_000;
 const ONE_SECOND: SignedDuration = SignedDuration::from_secs(1);
 
 /// Why a schedule has no next occurrence.
@@ -65,17 +63,6 @@ impl CronSchedule {
         // The weekday is the last field, and the day is two before it. The parser reads `?` as `*`.
         let mut day_fields = self.expression.split_whitespace().rev().step_by(2).take(2);
         self.find_match_ms(time_ms, day_fields.any(|field| field.starts_with(['*', '?'])))
-    }
-
-    /// Returns the later time to which this binary's zone data has moved the occurrence that other data put at `due_ms`,
-    /// or else `due_ms`. If `due_ms` is no occurrence, it stands for the nearest one. `find_next_ms` is the schedule's rule.
-    pub fn find_revised_due_ms(due_ms: u64, find_next_ms: impl Fn(u64) -> Option<u64>) -> u64 {
-        let is_same_occurrence = |&next_ms: &u64| {
-            let shift_ms = next_ms - due_ms;
-            (1..=MAX_ZONE_REVISION_MS).contains(&shift_ms)
-                && find_next_ms(due_ms.saturating_sub(shift_ms + 1)) == Some(next_ms)
-        };
-        find_next_ms(due_ms.saturating_sub(1)).filter(is_same_occurrence).unwrap_or(due_ms)
     }
 
     /// Like [`Self::find_next_ms`], by the rule of the schedules that were stored before batch format 6. In those, a
