@@ -43,6 +43,7 @@ deferral. Instead, once some origin may be full, the leader runs `request` on qu
 `reqwest` cannot bound the read buffer of a response's head, and cannot say whether a timed-out request had a connection, which decides `isUncertain`. `hyper-util` does both. The guard filters the resolver's output, and the
 connector uses exactly those addresses. The connector skips the resolver for a literal address, so those are checked after the URL parser has normalized them. A body grows past 16 KiB only with one of 128 permits, of which an
 origin gets 16. Sockets stay in the descriptor range of clients, so actions cannot take the descriptors of the log.
+The permits now [count bytes](bugs/local-waits-time-out-actions.md), and [HTTP/2](bugs/http2-goaway-and-stream-limit.md) and [connecting](bugs/silent-first-address.md) have left `hyper-util`.
 
 ## Endpoints
 

@@ -1,15 +1,10 @@
 //! Runs one attempt: connects, sends the request, reads a response of bounded size, and classifies any failure.
 
-#[cfg(test)]
-mod known_issues;
-
 use std::error::Error;
-use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,31 +13,35 @@ use curlew_types::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper::{Request, Response};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::capture_connection;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use url::{Host, Position, Url};
 
 use crate::AddressGuard;
-use crate::connector::TcpConnector;
+use crate::attempt_timer::{AttemptTimer, classify_failure};
+use crate::connector::{Http1Connector, Http2Socket, Socket, TcpConnector};
 use crate::deadline::SendDeadline;
+use crate::http2::{Http2Pool, StreamError};
 use crate::permits::{Permit, PermitPool};
 use crate::resolver::{GuardedResolver, ResolveError};
 
 /// Below the 5 s after which common servers close an idle connection. A request that meets that close is uncertain.
-const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
-/// A response's body grows past this size only with a permit.
+pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
+/// A response's body grows past this size only with a permit for its bytes.
 const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
-const MAX_LARGE_BODIES: usize = 128;
-const MAX_LARGE_BODIES_PER_ORIGIN: usize = 16;
+const MAX_LARGE_BODY_BYTES: usize = 128 * MAX_HTTP_BODY_BYTES;
+const MAX_LARGE_BODY_BYTES_PER_ORIGIN: usize = 16 * MAX_HTTP_BODY_BYTES;
 /// Bounds a connection's read buffer, and the unread bytes of one HTTP/2 stream.
-const MAX_BUFFER_BYTES: usize = MAX_HTTP_HEAD_BYTES + (8 << 10);
-/// Streams that wait for a permit fill their windows, and must not fill that of their connection.
-const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+pub(crate) const MAX_BUFFER_BYTES: usize = MAX_HTTP_HEAD_BYTES + (8 << 10);
+/// As many of the shortest fields as the read buffer holds, so that only its size limits a head.
+const MAX_HEADER_COUNT: usize = MAX_BUFFER_BYTES / "a:\r\n".len();
+/// How often one attempt sends a request that an HTTP/2 origin declares unprocessed.
+const MAX_SEND_COUNT: usize = 4;
 /// The headers that a request gets unless it has its own. No response is decompressed.
 const DEFAULT_HEADERS: [(&str, &str); 3] = [
     ("user-agent", concat!("curlew/", env!("CARGO_PKG_VERSION"))),
@@ -72,11 +71,18 @@ pub struct EgressClient {
 }
 
 struct Sender {
-    client: Client<HttpsConnector<TcpConnector>, Full<Bytes>>,
+    http1: Client<Http1Connector, Full<Bytes>>,
+    http2: Http2Pool,
     guard: Arc<AddressGuard>,
     deadline: SendDeadline,
     sockets: PermitPool,
     large_bodies: PermitPool,
+}
+
+enum Http1Result {
+    Answered(Response<Incoming>),
+    /// The origin chose HTTP/2 on this new connection, and nothing was sent.
+    Declined(Box<TokioIo<Socket>>),
 }
 
 /// A response's body, which keeps its permit until the handler has committed.
@@ -98,16 +104,22 @@ impl EgressClient {
     }
 
     /// Like [`Self::start`]. An attempt that has no connection at `deadline` is abandoned.
-    pub fn start_with_deadline(
+    pub fn start_with_deadline(config: EgressConfig, deadline: SendDeadline) -> io::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        Self::start_with_roots(config, deadline, roots)
+    }
+
+    pub(crate) fn start_with_roots(
         EgressConfig { guard, thread_count, max_socket_count, descriptor_limit }: EgressConfig,
         deadline: SendDeadline,
+        roots: RootCertStore,
     ) -> io::Result<Self> {
         let runtime = (tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count))
             .thread_name("egress")
             .enable_all()
             .build()?;
-        let (guard, mut roots) = (Arc::new(guard), RootCertStore::empty());
-        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let guard = Arc::new(guard);
         #[allow(deprecated, reason = "the alternative with post-quantum key exchange needs cmake to build")]
         let tls_config =
             ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
@@ -118,20 +130,18 @@ impl EgressClient {
         let connector = TcpConnector::new(GuardedResolver::new(Arc::clone(&guard)), descriptor_limit);
         let builder =
             HttpsConnectorBuilder::new().with_tls_config(tls_config).https_or_http().enable_all_versions();
-        let client = Client::builder(TokioExecutor::new())
-            .timer(TokioTimer::new())
+        let http1 = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .http1_max_buf_size(MAX_BUFFER_BYTES)
-            .http2_max_header_list_size(MAX_BUFFER_BYTES as u32)
-            .http2_initial_stream_window_size(MAX_BUFFER_BYTES as u32)
-            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            // All of an origin's requests share one connection, so a dead one must be noticed.
-            .http2_keep_alive_interval(2 * IDLE_CONNECTION_TIMEOUT)
-            .build(builder.wrap_connector(connector));
+            .http1_max_headers(MAX_HEADER_COUNT)
+            .http1_allow_obsolete_multiline_headers_in_responses(true)
+            .http1_allow_spaces_after_header_name_in_responses(true)
+            .build(Http1Connector(builder.wrap_connector(connector)));
         let sockets = PermitPool::new(max_socket_count, max_socket_count.div_ceil(4));
-        let large_bodies = PermitPool::new(MAX_LARGE_BODIES, MAX_LARGE_BODIES_PER_ORIGIN);
-        let sender = Arc::new(Sender { client, guard, deadline, sockets, large_bodies });
+        let large_bodies = PermitPool::new(MAX_LARGE_BODY_BYTES, MAX_LARGE_BODY_BYTES_PER_ORIGIN);
+        let sender =
+            Arc::new(Sender { http1, http2: Http2Pool::new(), guard, deadline, sockets, large_bodies });
         Ok(Self { runtime, sender, cancellation: watch::Sender::new(()) })
     }
 
@@ -142,7 +152,8 @@ impl EgressClient {
         self.runtime.shutdown_background();
     }
 
-    /// Sends `request` once, and calls `handle_outcome` on one of the client's threads within `timeout`.
+    /// Sends `request` once, and calls `handle_outcome` on one of the client's threads. `timeout` excludes the waits for
+    /// a socket and for a body's memory, and starts again if the origin declares the request unprocessed.
     pub fn send_request(
         &self,
         request: OutboundRequest,
@@ -168,49 +179,76 @@ impl Sender {
         timeout: Duration,
         cancellation: &mut watch::Receiver<()>,
     ) -> Result<HttpResponse, AttemptOutcome> {
-        let (mut request, origin) = self.convert_request(request).map_err(AttemptOutcome::Forbidden)?;
-        let connection = capture_connection(&mut request);
-        let classify_failure = |reason: String| match *connection.connection_metadata() {
-            Some(_) => AttemptOutcome::Unanswered(reason),
-            None => AttemptOutcome::NotSent(reason),
-        };
-        let exchange = async {
-            let _socket = self.sockets.acquire_permit(&origin).await;
-            let response = self.client.request(request).await.map_err(|error| {
-                let cause = find_root_cause(&error);
-                if let Some(ResolveError::Forbidden) = cause.downcast_ref() {
-                    AttemptOutcome::Forbidden(cause.to_string())
-                } else if cause.downcast_ref().is_some_and(hyper::Error::is_parse) {
-                    AttemptOutcome::Unanswered(format!("the response is malformed: {cause}"))
-                } else if error.is_connect() {
-                    classify_failure(format!("cannot connect: {cause}"))
-                } else {
-                    classify_failure(format!("the connection failed: {cause}"))
+        let (request, origin) = self.convert_request(request).map_err(AttemptOutcome::Forbidden)?;
+        let timer = &mut AttemptTimer::new(timeout, &self.deadline, cancellation);
+        let _socket = timer.run_untimed_step(self.sockets.acquire_permit(&origin, 1), || false).await?;
+        let mut send_count = 0;
+        loop {
+            send_count += 1;
+            // After two refusals the request opens a connection, whose first stream no request count excludes.
+            let reserve_stream = || (send_count <= 2).then(|| self.http2.reserve_stream(&origin)).flatten();
+            let stream = match reserve_stream() {
+                Some(stream) => stream,
+                None => match self.send_over_http1(&request, timer).await? {
+                    Http1Result::Answered(response) => {
+                        return self.read_response(response, &origin, timer).await;
+                    }
+                    // Another attempt may have added a connection meanwhile.
+                    Http1Result::Declined(socket) => match reserve_stream() {
+                        Some(stream) => stream,
+                        None => (timer
+                            .run_timed_step(self.http2.add_connection(&origin, socket), || false)
+                            .await?)
+                            .map_err(|error| AttemptOutcome::NotSent(format!("cannot connect: {error}")))?,
+                    },
+                },
+            };
+            // The last check of the deadline and the cancellation.
+            timer.run_untimed_step(async {}, || false).await?;
+            match timer.run_timed_step(stream.send_request(request.clone()), || true).await? {
+                Ok(response) => return self.read_response(response, &origin, timer).await,
+                Err(StreamError::Unprocessed(_)) if send_count < MAX_SEND_COUNT => timer.reset_timeout(),
+                Err(StreamError::Unprocessed(error)) => {
+                    return Err(AttemptOutcome::NotSent(format!("the origin refused the request: {error}")));
                 }
-            })?;
-            self.read_response(response, &origin).await
-        };
-        let (mut exchange, mut cancelled) = (pin!(exchange), pin!(cancellation.changed()));
-        // The check precedes each step, because the process may have been paused since the previous one.
-        let exchange = poll_fn(|context| {
-            let is_cancelled = cancelled.as_mut().poll(context).is_ready();
-            if connection.connection_metadata().is_none() && (is_cancelled || self.deadline.is_overdue()) {
-                Poll::Ready(Err(AttemptOutcome::Abandoned))
-            } else if is_cancelled {
-                Poll::Ready(Err(AttemptOutcome::Unanswered("the leader changed during the attempt".into())))
-            } else {
-                exchange.as_mut().poll(context)
+                Err(StreamError::Unanswered(error)) => {
+                    return Err(AttemptOutcome::Unanswered(format!("the connection failed: {error}")));
+                }
             }
-        });
-        let create_timeout_outcome =
-            |_| classify_failure(format!("the attempt timed out after {} ms", timeout.as_millis()));
-        tokio::time::timeout(timeout, exchange).await.map_err(create_timeout_outcome)?
+        }
+    }
+
+    async fn send_over_http1(
+        &self,
+        request: &Request<Bytes>,
+        timer: &mut AttemptTimer<'_>,
+    ) -> Result<Http1Result, AttemptOutcome> {
+        let mut request = request.clone().map(Full::new);
+        let connection = capture_connection(&mut request);
+        let is_sent = || connection.connection_metadata().is_some();
+        let error = match timer.run_timed_step(self.http1.request(request), is_sent).await? {
+            Ok(response) => return Ok(Http1Result::Answered(response)),
+            Err(error) => error,
+        };
+        let cause = find_root_cause(&error);
+        if let Some(socket) = cause.downcast_ref().and_then(Http2Socket::take_socket) {
+            Ok(Http1Result::Declined(Box::new(socket)))
+        } else if let Some(ResolveError::Forbidden) = cause.downcast_ref() {
+            Err(AttemptOutcome::Forbidden(cause.to_string()))
+        } else if cause.downcast_ref().is_some_and(hyper::Error::is_parse) {
+            Err(AttemptOutcome::Unanswered(format!("the response is malformed: {cause}")))
+        } else if error.is_connect() {
+            // The client connects only for a request that no earlier connection has started to write.
+            Err(AttemptOutcome::NotSent(format!("cannot connect: {cause}")))
+        } else {
+            Err(classify_failure(is_sent(), format!("the connection failed: {cause}")))
+        }
     }
 
     /// Returns `request` in the library's form, with its origin.
-    fn convert_request(&self, request: OutboundRequest) -> Result<(Request<Full<Bytes>>, String), String> {
+    fn convert_request(&self, request: OutboundRequest) -> Result<(Request<Bytes>, String), String> {
         let OutboundRequest { method, url, headers, body } = request;
-        // The parser turns every notation of an address into the usual one. The connector does not resolve those.
+        // The parser turns every notation of an address into the usual one.
         let url = Url::parse(&url).map_err(|error| format!("the url is invalid: {error}"))?;
         let address = match url.host() {
             Some(Host::Ipv4(address)) => Some(IpAddr::from(address)),
@@ -229,15 +267,15 @@ impl Sender {
         let builder = Request::builder().method(&*method).uri(&url[..Position::AfterQuery]);
         let builder = (headers.iter().map(|(name, value)| (&**name, &**value)).chain(defaults).chain(length))
             .fold(builder, |builder, (name, value)| builder.header(name, value.as_bytes()));
-        let request =
-            builder.body(Full::new(body)).map_err(|error| format!("the request is invalid: {error}"))?;
+        let request = builder.body(body).map_err(|error| format!("the request is invalid: {error}"))?;
         Ok((request, url.origin().ascii_serialization()))
     }
 
     async fn read_response(
         &self,
-        response: Response<Incoming>,
+        response: Response<impl Body<Data = Bytes, Error: Error + 'static>>,
         origin: &str,
+        timer: &mut AttemptTimer<'_>,
     ) -> Result<HttpResponse, AttemptOutcome> {
         let check_size = |part_name: &str, size_bytes: u64, max_bytes: usize| {
             (size_bytes <= max_bytes as u64).then_some(()).ok_or_else(|| {
@@ -246,14 +284,17 @@ impl Sender {
                 ))
             })
         };
-        let (head, mut incoming) = response.into_parts();
+        let (head, incoming) = response.into_parts();
+        let mut incoming = pin!(incoming);
         let headers = (head.headers.iter())
             .map(|(name, value)| (name.to_string(), String::from_utf8_lossy(value.as_bytes()).into_owned()))
             .collect();
         check_size("head", count_header_bytes(&headers) as u64, MAX_HTTP_HEAD_BYTES)?;
         check_size("body", incoming.size_hint().lower(), MAX_HTTP_BODY_BYTES)?;
         let mut body = ResponseBody { bytes: Vec::new(), permit: None };
-        while let Some(frame) = incoming.frame().await {
+        let max_bytes =
+            incoming.size_hint().exact().map_or(MAX_HTTP_BODY_BYTES, |size_bytes| size_bytes as usize);
+        while let Some(frame) = timer.run_timed_step(incoming.frame(), || true).await? {
             let frame = frame.map_err(|error| {
                 AttemptOutcome::Unanswered(format!("the response is incomplete: {}", find_root_cause(&error)))
             })?;
@@ -261,9 +302,19 @@ impl Sender {
             let size_bytes = body.bytes.len() + data.len();
             check_size("body", size_bytes as u64, MAX_HTTP_BODY_BYTES)?;
             if size_bytes > MAX_SMALL_BODY_BYTES && body.permit.is_none() {
-                body.permit = Some(self.large_bodies.acquire_permit(origin).await);
+                // Bodies that reserved in steps could each wait for the others' bytes.
+                let acquisition = self.large_bodies.acquire_permit(origin, max_bytes as u32);
+                body.permit = Some(timer.run_untimed_step(acquisition, || true).await?);
+                body.bytes.reserve_exact(max_bytes.saturating_sub(body.bytes.len()));
             }
             body.bytes.extend_from_slice(data);
+        }
+        if let Some(permit) = &mut body.permit {
+            // An allocator may keep the pages of a block that shrinks, so a smaller body is copied.
+            if body.bytes.len() < max_bytes {
+                body.bytes = body.bytes.to_vec();
+            }
+            permit.shrink_to(body.bytes.len());
         }
         Ok(HttpResponse { status: head.status.as_u16(), headers, body: Bytes::from_owner(body) })
     }

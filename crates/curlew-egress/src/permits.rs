@@ -6,8 +6,17 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::resolver::SharedByName;
 
-/// One unit of the resource, until it is dropped.
-pub(crate) type Permit = [OwnedSemaphorePermit; 2];
+/// Some units of the resource, until it is dropped.
+pub(crate) struct Permit([OwnedSemaphorePermit; 2]);
+
+impl Permit {
+    /// Releases all but `unit_count` of its units.
+    pub fn shrink_to(&mut self, unit_count: usize) {
+        for part in &mut self.0 {
+            drop(part.split(part.num_permits().saturating_sub(unit_count)));
+        }
+    }
+}
 
 pub(crate) struct PermitPool {
     total: Arc<Semaphore>,
@@ -20,9 +29,10 @@ impl PermitPool {
         Self { total: Arc::new(Semaphore::new(total_count)), origins: SharedByName::new(), count_per_origin }
     }
 
-    pub async fn acquire_permit(&self, origin: &str) -> Permit {
+    pub async fn acquire_permit(&self, origin: &str, unit_count: u32) -> Permit {
         let own = self.origins.get_or_create(origin, || Semaphore::new(self.count_per_origin));
-        [own.acquire_owned().await, Arc::clone(&self.total).acquire_owned().await]
-            .map(|permit| permit.expect("the semaphores are never closed"))
+        let own_part = own.acquire_many_owned(unit_count).await;
+        let parts = [own_part, Arc::clone(&self.total).acquire_many_owned(unit_count).await];
+        Permit(parts.map(|part| part.expect("the semaphores are never closed")))
     }
 }

@@ -1,16 +1,10 @@
 //! Resolves host names to the addresses that the guard allows. The client connects to exactly those, so a name that
 //! changes its address after the check gains nothing.
 
-#[cfg(all(test, target_os = "linux"))]
-mod known_issues;
-
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
 
-use hyper_util::client::legacy::connect::dns::Name;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -59,6 +53,14 @@ impl GuardedResolver {
     pub fn new(guard: Arc<AddressGuard>) -> Self {
         Self { guard, lookups: Arc::new(SharedByName::new()) }
     }
+
+    /// Returns the allowed addresses of `host`, which may be an address itself, each with `port`.
+    pub async fn resolve_host(&self, host: &str, port: u16) -> Result<Vec<SocketAddr>, ResolveError> {
+        let lookup = self.lookups.get_or_create(host, Lookup::new);
+        let mut addresses = lookup.get_or_init(|| look_up_host(&self.guard, host)).await.clone()?;
+        addresses.iter_mut().for_each(|address| address.set_port(port));
+        Ok(addresses)
+    }
 }
 
 async fn look_up_host(guard: &AddressGuard, host: &str) -> Result<Vec<SocketAddr>, ResolveError> {
@@ -66,22 +68,4 @@ async fn look_up_host(guard: &AddressGuard, host: &str) -> Result<Vec<SocketAddr
         tokio::net::lookup_host((host, 0)).await.map_err(|error| ResolveError::Failed(error.to_string()))?;
     let allowed = Vec::from_iter(addresses.filter(|address| guard.allows_address(address.ip())));
     if allowed.is_empty() { Err(ResolveError::Forbidden) } else { Ok(allowed) }
-}
-
-impl tower_service::Service<Name> for GuardedResolver {
-    type Response = std::vec::IntoIter<SocketAddr>;
-    type Error = ResolveError;
-    type Future = Pin<Box<dyn Future<Output = Result<Self::Response, ResolveError>> + Send>>;
-
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), ResolveError>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, name: Name) -> Self::Future {
-        let (guard, lookup) =
-            (Arc::clone(&self.guard), self.lookups.get_or_create(name.as_str(), Lookup::new));
-        Box::pin(async move {
-            lookup.get_or_init(|| look_up_host(&guard, name.as_str())).await.clone().map(Vec::into_iter)
-        })
-    }
 }

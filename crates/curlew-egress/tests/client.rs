@@ -10,6 +10,7 @@ use curlew_types::http::{AttemptOutcome, OutboundRequest, find_header};
 use curlew_types::limits::MAX_HTTP_BODY_BYTES;
 
 const LONG_TIMEOUT: Duration = Duration::from_secs(60);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
 const SECRET: &str = "s3cr3t-value";
 
 /// Runs `respond` for each connection once it has read a request's head. Returns the port, and those heads.
@@ -159,35 +160,80 @@ fn an_origin_that_stalls_large_responses_leaves_sockets_and_memory_to_another() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a valid response head is discarded")]
 fn a_response_may_have_many_header_fields_or_a_folded_one() {
-    let scripts: [fn(&mut TcpStream) -> _; 2] = [
-        |stream| write!(stream, "HTTP/1.1 204 No Content\r\n{}\r\n", "name: value\r\n".repeat(150)),
-        |stream| stream.write_all(b"HTTP/1.1 204 No Content\r\nname: first\r\n second\r\n\r\n"),
+    let scripts: [fn(&mut TcpStream) -> _; 4] = [
+        |stream| write!(stream, "HTTP/1.1 204 No Content\r\n{}\r\n", "name: a b\r\n".repeat(150)),
+        |stream| write!(stream, "HTTP/1.1 204 No Content\r\n{}name: a b\r\n\r\n", "a: b\r\n".repeat(3000)),
+        |stream| stream.write_all(b"HTTP/1.1 204 No Content\r\nname: a\r\n b\r\n\r\n"),
+        |stream| stream.write_all(b"HTTP/1.1 204 No Content\r\nname : a b\r\n\r\n"),
     ];
-    let outcomes = scripts.map(|respond| fetch_outcome(start_server(respond).0, LONG_TIMEOUT));
-    assert!(
-        outcomes.iter().all(|outcome| matches!(outcome, AttemptOutcome::Answered(_))),
-        "known issue: a valid response head is discarded: {outcomes:?}"
-    );
+    for respond in scripts {
+        let outcome = fetch_outcome(start_server(respond).0, LONG_TIMEOUT);
+        let AttemptOutcome::Answered(response) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(find_header(&response.headers, "name"), Some("a b"));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the wait for a large body's permit counts against the timeout")]
+fn a_response_keeps_only_the_memory_of_its_own_size() {
+    let scripts: [fn(&mut TcpStream) -> _; 2] = [
+        |stream| write!(stream, "HTTP/1.1 200 OK\r\n\r\n{}", "x".repeat(20_000)),
+        |stream| {
+            stream.write_all(b"HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 20000\r\n\r\n")?;
+            stream.write_all(&[b'x'; 20_000])
+        },
+    ];
+    for respond in scripts {
+        let (client, origin) =
+            (start_client(&["127.0.0.1"]), format!("http://127.0.0.1:{}", start_server(respond).0));
+        let outcomes = [(); 40]
+            .map(|()| start_request(&client, &origin, LONG_TIMEOUT).recv_timeout(LONG_TIMEOUT).unwrap());
+        assert!(outcomes.iter().all(|outcome| outcome.count_response_bytes() >= 20_000));
+    }
+}
+
+#[test]
 fn an_answered_request_does_not_time_out_behind_other_large_responses() {
-    let (port, _) = start_server(|stream| write!(stream, "HTTP/1.1 200 OK\r\n\r\n{}", "x".repeat(20_000)));
+    let (port, heads) = start_server(write_largest_response);
     let (client, origin) = (start_client(&["127.0.0.1"]), format!("http://127.0.0.1:{port}"));
     // Each response keeps its permit until it is dropped.
     let responses = [(); 16].map(|()| start_request(&client, &origin, LONG_TIMEOUT).recv().unwrap());
     assert!(responses.iter().all(|outcome| matches!(outcome, AttemptOutcome::Answered(_))));
-    let outcomes = start_request(&client, &origin, Duration::from_secs(1));
-    let outcome = outcomes.recv_timeout(LONG_TIMEOUT / 4).unwrap_or_else(|_| {
-        drop(responses);
-        outcomes.recv().unwrap()
+    let outcomes = start_request(&client, &origin, SHORT_TIMEOUT);
+    assert_eq!(heads.iter().take(17).count(), 17);
+    assert!(outcomes.recv_timeout(SHORT_TIMEOUT + Duration::from_secs(1)).is_err());
+    drop(responses);
+    assert!(matches!(outcomes.recv().unwrap(), AttemptOutcome::Answered(_)));
+}
+
+#[test]
+fn a_request_does_not_time_out_while_it_waits_for_a_socket() {
+    let client =
+        EgressClient::start(EgressConfig { max_socket_count: 1, ..create_config(&["127.0.0.1"]) }).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let _slow_outcomes =
+        start_request(&client, &format!("http://{}", listener.local_addr().unwrap()), LONG_TIMEOUT);
+    let slow_stream = listener.accept().unwrap();
+    let (port, _) = start_server(|stream| stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n"));
+    let outcomes = start_request(&client, &format!("http://127.0.0.1:{port}"), SHORT_TIMEOUT);
+    assert!(outcomes.recv_timeout(SHORT_TIMEOUT + Duration::from_secs(1)).is_err());
+    drop(slow_stream);
+    assert!(matches!(outcomes.recv().unwrap(), AttemptOutcome::Answered(_)));
+}
+
+#[test]
+fn the_timeout_covers_the_whole_of_a_slow_body() {
+    let (port, _) = start_server(|stream| {
+        stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n")?;
+        loop {
+            stream.write_all(b"x")?;
+            std::thread::sleep(Duration::from_micros(200));
+        }
     });
+    let outcome = fetch_outcome(port, SHORT_TIMEOUT);
     assert!(
-        matches!(outcome, AttemptOutcome::Answered(_)),
-        "known issue: the wait for a large body's permit counts against the timeout: {outcome:?}"
+        matches!(&outcome, AttemptOutcome::Unanswered(reason) if reason.contains("timed out")),
+        "{outcome:?}"
     );
 }
 

@@ -1,6 +1,7 @@
 //! Verifies an outside login service's tokens with the keys that it publishes as a JSON Web Key Set.
 
 mod issuer;
+mod resolver;
 mod services;
 
 use std::collections::VecDeque;
@@ -23,6 +24,7 @@ use reqwest::header::{ACCEPT, ACCEPT_ENCODING};
 use serde_json::Value;
 
 use self::issuer::Issuer;
+use self::resolver::ProbingResolver;
 pub(crate) use self::services::LoginServices;
 use crate::NodeError;
 use crate::public_keys::{PublicKey, is_algorithm_supported, parse_key_set};
@@ -248,6 +250,7 @@ fn create_client(url: &Url) -> Result<Client, Box<dyn Error>> {
         Client::builder().use_preconfigured_tls(tls_config).redirect(reqwest::redirect::Policy::none());
     // Some firewalls refuse a request without a user agent.
     let builder = builder.user_agent(concat!("curlew/", env!("CARGO_PKG_VERSION")));
+    let builder = builder.dns_resolver(Arc::new(ProbingResolver(url.clone())));
     Ok(if is_loopback { builder.no_proxy() } else { builder }.build()?)
 }
 

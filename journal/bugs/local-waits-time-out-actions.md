@@ -1,0 +1,11 @@
+# An answered request timed out behind other large responses
+
+**Found by** an independent model tester of access and integrations. Beside 16 slow downloads, an origin answered three charges with 200 and 20 KB at once. The handler got status 0 and `isUncertain`.
+
+**Cause.** A body of over 16 KiB needed one of its origin's 16 permits, whatever its size, and the timeout ran during that wait. It also ran during the wait for a socket.
+
+**Fix.** The timeout stops during both waits (`attempt_timer.rs`), and a change of leader still ends them. The permits count bytes, with the same totals. A body reserves its `Content-Length`, or else 1 MiB, of which it releases the rest when it ends. Reserving frame by frame was rejected: bodies that each hold a part could wait for one another for ever.
+
+**Cost.** An attempt can outlast `timeoutMs`. Its waits end, because each holder has a timeout or a handler that commits. An origin may still close a connection that is not read for long, and that attempt is uncertain. A large body of unknown length is copied once more.
+
+**Tests.** `an_answered_request_does_not_time_out_behind_other_large_responses`, `a_response_keeps_only_the_memory_of_its_own_size`, `a_request_does_not_time_out_while_it_waits_for_a_socket` and `the_timeout_covers_the_whole_of_a_slow_body`.
