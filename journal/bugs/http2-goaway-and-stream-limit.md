@@ -12,6 +12,6 @@
 - Starting the timer when the request's body is first polled. An empty body is never polled, and a burst can queue inside `h2` after that poll.
 - A fixed number of streams for each connection. `hyper-util` does not expose the origin's limit.
 
-**Cost.** More connections to an origin at its limit. A new connection carries one stream until the origin's SETTINGS arrive, so a burst keeps more of its handshakes, which expire after 4 s of idleness. An attempt can last four timeouts if an origin refuses its request late each time.
+**Cost.** More connections to an origin at its limit. A new connection carries one stream until the origin's SETTINGS arrive, so a burst keeps more of its handshakes, which expire after 4 s of idleness. Each resend has its own timeout, so an origin that refuses late lengthens the attempt.
 
 **Tests.** `http2::tests` in `curlew-egress`, above all `a_request_that_goaway_excludes_is_sent_again`, `a_request_does_not_time_out_behind_the_stream_limit` and `a_request_that_the_origin_may_have_processed_is_not_sent_again`. They use TLS and the node's own client.

@@ -6,6 +6,8 @@
 
 **Fix.** The timeout stops during both waits (`attempt_timer.rs`), and a change of leader still ends them. The permits count bytes, with the same totals. A body reserves its `Content-Length`, or else 1 MiB, of which it releases the rest when it ends. Reserving frame by frame was rejected: bodies that each hold a part could wait for one another for ever.
 
-**Cost.** An attempt can outlast `timeoutMs`. Its waits end, because each holder has a timeout or a handler that commits. An origin may still close a connection that is not read for long, and that attempt is uncertain. A large body of unknown length is copied once more.
+With only that and [the HTTP/2 pool](http2-goaway-and-stream-limit.md), 179 of 768 occurrences still had an uncertain attempt on a loaded machine: 256 TLS handshakes took part of the timeout, so requests were sent late and cancelled while the origin ran them. So the timeout now starts again when a request is sent.
 
-**Tests.** `an_answered_request_does_not_time_out_behind_other_large_responses`, `a_response_keeps_only_the_memory_of_its_own_size`, `a_request_does_not_time_out_while_it_waits_for_a_socket` and `the_timeout_covers_the_whole_of_a_slow_body`.
+**Cost.** An attempt can outlast `timeoutMs` by its time to connect, which has the same limit, and by its waits. Those end, because each holder has a timeout or a handler that commits. An origin may still close a connection that is not read for long, and that attempt is uncertain. A large body of unknown length is copied once more.
+
+**Tests.** `an_answered_request_does_not_time_out_behind_other_large_responses`, `a_response_keeps_only_the_memory_of_its_own_size`, `a_request_does_not_time_out_while_it_waits_for_a_socket`, `a_slow_handshake_leaves_the_origin_its_whole_timeout` and `the_timeout_covers_the_whole_of_a_slow_body`.

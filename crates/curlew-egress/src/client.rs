@@ -1,10 +1,12 @@
 //! Runs one attempt: connects, sends the request, reads a response of bounded size, and classifies any failure.
 
 use std::error::Error;
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -152,8 +154,8 @@ impl EgressClient {
         self.runtime.shutdown_background();
     }
 
-    /// Sends `request` once, and calls `handle_outcome` on one of the client's threads. `timeout` excludes the waits for
-    /// a socket and for a body's memory, and starts again if the origin declares the request unprocessed.
+    /// Sends `request` once, and calls `handle_outcome` on one of the client's threads. `timeout` applies to connecting,
+    /// and again from each time that the request is sent. It excludes the waits for a socket and for a body's memory.
     pub fn send_request(
         &self,
         request: OutboundRequest,
@@ -205,6 +207,7 @@ impl Sender {
             };
             // The last check of the deadline and the cancellation.
             timer.run_untimed_step(async {}, || false).await?;
+            timer.reset_timeout();
             match timer.run_timed_step(stream.send_request(request.clone()), || true).await? {
                 Ok(response) => return self.read_response(response, &origin, timer).await,
                 Err(StreamError::Unprocessed(_)) if send_count < MAX_SEND_COUNT => timer.reset_timeout(),
@@ -226,7 +229,19 @@ impl Sender {
         let mut request = request.clone().map(Full::new);
         let connection = capture_connection(&mut request);
         let is_sent = || connection.connection_metadata().is_some();
-        let error = match timer.run_timed_step(self.http1.request(request), is_sent).await? {
+        let mut response = self.http1.request(request);
+        // The client takes a connection and passes the request to it in one poll.
+        let connecting = poll_fn(|context| match Pin::new(&mut response).poll(context) {
+            Poll::Pending if !is_sent() => Poll::Pending,
+            poll => Poll::Ready(poll),
+        });
+        let poll = timer.run_timed_step(connecting, is_sent).await?;
+        timer.reset_timeout();
+        let result = match poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => timer.run_timed_step(response, is_sent).await?,
+        };
+        let error = match result {
             Ok(response) => return Ok(Http1Result::Answered(response)),
             Err(error) => error,
         };

@@ -27,6 +27,7 @@ const GOAWAY_FRAME: u8 = 7;
 struct Fixture {
     client: Option<EgressClient>,
     url: String,
+    attempt_timeout: Duration,
     connection_count: Arc<AtomicUsize>,
 }
 
@@ -42,12 +43,20 @@ impl Fixture {
     async fn start<F: Future<Output: Send> + Send>(
         serve: impl Fn(Socket) -> F + Clone + Send + 'static,
     ) -> Self {
+        Self::start_with_protocol(b"h2", Duration::ZERO, serve).await
+    }
+
+    async fn start_with_protocol<F: Future<Output: Send> + Send>(
+        protocol: &[u8],
+        handshake_delay: Duration,
+        serve: impl Fn(Socket) -> F + Clone + Send + 'static,
+    ) -> Self {
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
         let key = PrivateKeyDer::try_from(identity.signing_key.serialize_der()).unwrap();
         #[allow(deprecated, reason = "it finds ring, the only provider that is built")]
         let builder = ServerConfig::builder().with_no_client_auth();
         let mut tls_config = builder.with_single_cert(vec![identity.cert.der().clone()], key).unwrap();
-        tls_config.alpn_protocols = vec![b"h2".to_vec()];
+        tls_config.alpn_protocols = vec![protocol.to_vec()];
         let (acceptor, listener) =
             (TlsAcceptor::from(Arc::new(tls_config)), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let (url, connection_count) = (format!("https://{}", listener.local_addr().unwrap()), Arc::default());
@@ -57,6 +66,7 @@ impl Fixture {
                 counter.fetch_add(1, Ordering::Relaxed);
                 let (handshake, serve) = (acceptor.accept(socket), serve.clone());
                 tokio::spawn(async move {
+                    sleep(handshake_delay).await;
                     if let Ok(socket) = handshake.await {
                         serve(socket).await;
                     }
@@ -69,14 +79,17 @@ impl Fixture {
         let config =
             EgressConfig { guard, thread_count: 1, max_socket_count: 512, descriptor_limit: usize::MAX };
         let client = EgressClient::start_with_roots(config, SendDeadline::default(), roots).ok();
-        Self { client, url, connection_count }
+        Self { client, url, attempt_timeout: LONG_TIMEOUT, connection_count }
     }
 
     fn start_request(&self, method: &str, body: Bytes) -> impl Future<Output = AttemptOutcome> + use<> {
         let ((sender, receiver), headers) =
             (oneshot::channel(), vec![("proxy-connection".into(), "close".into())]);
         let request = OutboundRequest { method: method.into(), url: self.url.clone(), headers, body };
-        self.client.as_ref().unwrap().send_request(request, LONG_TIMEOUT, |outcome| _ = sender.send(outcome));
+        self.client
+            .as_ref()
+            .unwrap()
+            .send_request(request, self.attempt_timeout, |outcome| _ = sender.send(outcome));
         async { receiver.await.unwrap() }
     }
 
@@ -193,6 +206,26 @@ async fn a_request_does_not_time_out_behind_the_stream_limit() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_slow_handshake_leaves_the_origin_its_whole_timeout() {
+    const DELAY: Duration = Duration::from_secs(5);
+    let fetch_outcome = async |protocol: &'static [u8]| {
+        let serve = move |mut socket: Socket| async move {
+            sleep(DELAY).await;
+            if protocol == b"h2" {
+                return serve_echo(socket).await;
+            }
+            socket.write_all(b"HTTP/1.1 204 No Content\r\n\r\n").await.ok()?;
+            socket.read_to_end(&mut Vec::new()).await.ok().map(drop)
+        };
+        let mut fixture = Fixture::start_with_protocol(protocol, DELAY, serve).await;
+        fixture.attempt_timeout = 2 * DELAY;
+        let outcome = fixture.start_empty_request().await;
+        assert!(matches!(outcome, AttemptOutcome::Answered(_)), "{outcome:?}");
+    };
+    tokio::join!(fetch_outcome(b"h2"), fetch_outcome(b"http/1.1"));
 }
 
 /// Answers each request with its body and `content-length`, or a HEAD request with a length past the limit.
