@@ -6,7 +6,7 @@
 
 **Fix.** The timeout stops during both waits (`attempt_timer.rs`), and a change of leader still ends them. The permits count bytes, with the same totals. A body reserves its `Content-Length`, or else 1 MiB, of which it releases the rest when it ends. Reserving frame by frame was rejected: bodies that each hold a part could wait for one another for ever.
 
-With only that and [the HTTP/2 pool](http2-goaway-and-stream-limit.md), 179 of 768 occurrences still had an uncertain attempt on a loaded machine: 256 TLS handshakes took part of the timeout, so requests were sent late and cancelled while the origin ran them. So the timeout now starts again when a request is sent.
+With only that and [the HTTP/2 pool](http2-goaway-and-stream-limit.md), 179 of 768 occurrences still had an uncertain attempt on a loaded machine: 256 TLS handshakes took part of the timeout, so requests were sent late and cancelled while the origin ran them. So the timeout now starts again when a request is sent. That left 20 to 172 at a load average of 70, with 1.2 s of slack: the burst of handshakes, which 0.4.0 has too, stalled the origin itself for 2 s. With 4.2 s of slack, which is still less than one wait for a stream, none was uncertain, against 256 before.
 
 **Cost.** An attempt can outlast `timeoutMs` by its time to connect, which has the same limit, and by its waits. Those end, because each holder has a timeout or a handler that commits. An origin may still close a connection that is not read for long, and that attempt is uncertain. A large body of unknown length is copied once more.
 

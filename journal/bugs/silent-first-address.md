@@ -9,4 +9,4 @@ Dividing the 3 s among the addresses was rejected: with eight of them, a healthy
 
 **Cost.** A fetch from a host with several addresses opens one more connection, and takes one more round trip. An attempt may hold four sockets while it connects. An address that accepts a connection and then stays silent still fails the attempt, and a proxy's addresses are still tried in turn.
 
-**Tests.** `a_silent_address_leaves_a_short_attempt_time_for_the_next` and `the_address_that_accepts_a_connection_comes_first`.
+**Tests.** `a_silent_address_leaves_a_short_attempt_time_for_the_next` and `the_address_that_accepts_a_connection_comes_first`. A real node with a private hosts file, whose first address dropped packets, sent no request and fetched no keys before the fix, and did both after it.
