@@ -29,17 +29,14 @@ use crate::attempt_timer::{AttemptTimer, classify_failure};
 use crate::connector::{Http1Connector, Http2Socket, Socket, TcpConnector};
 use crate::deadline::SendDeadline;
 use crate::http2::{Http2Pool, StreamError};
+use crate::limits::{IDLE_CONNECTION_TIMEOUT, MAX_BUFFER_BYTES};
 use crate::permits::{Permit, PermitPool};
 use crate::resolver::{GuardedResolver, ResolveError};
 
-/// Below the 5 s after which common servers close an idle connection. A request that meets that close is uncertain.
-pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A response's body grows past this size only with a permit for its bytes.
 const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
 const MAX_LARGE_BODY_BYTES: usize = 128 * MAX_HTTP_BODY_BYTES;
 const MAX_LARGE_BODY_BYTES_PER_ORIGIN: usize = 16 * MAX_HTTP_BODY_BYTES;
-/// Bounds a connection's read buffer, and the unread bytes of one HTTP/2 stream.
-pub(crate) const MAX_BUFFER_BYTES: usize = MAX_HTTP_HEAD_BYTES + (8 << 10);
 /// As many of the shortest fields as the read buffer holds, so that only its size limits a head.
 const MAX_HEADER_COUNT: usize = MAX_BUFFER_BYTES / "a:\r\n".len();
 /// How often one attempt sends a request that an HTTP/2 origin declares unprocessed.

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
-use crate::client::{IDLE_CONNECTION_TIMEOUT, MAX_BUFFER_BYTES};
+use crate::limits::{IDLE_CONNECTION_TIMEOUT, MAX_BUFFER_BYTES};
 use crate::resolver::SharedByName;
 
 /// Streams that wait for a permit fill their windows, and must not fill that of their connection.
@@ -201,6 +201,6 @@ impl Body for Http2Body {
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.size_hint.clone()
+        self.size_hint
     }
 }

@@ -9,6 +9,7 @@ mod client;
 mod connector;
 mod deadline;
 mod http2;
+mod limits;
 mod permits;
 mod resolver;
 
