@@ -279,7 +279,12 @@ impl State {
                 Effect::SetPaused { name, is_paused } => write_pause(trees, name, is_paused),
                 Effect::WriteBuiltinEntry { table, key, value } => table.write_entry(trees, key, value),
                 Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
-                Effect::RaiseClusterVersion(version) => self.metadata.raise_cluster_version(trees, version),
+                Effect::RaiseClusterVersion(version) => {
+                    if self.metadata.cluster_version == ClusterVersion::FIRST {
+                        self.deployment.schedule_clearing(trees);
+                    }
+                    self.metadata.raise_cluster_version(trees, version)
+                }
                 Effect::DeployStep(ref step) => self.deployment.apply_step(trees, *seq, step),
                 Effect::Deploy { catalog, code, source_map } => {
                     self.deployment.apply_deploy(trees, *seq, catalog, code, source_map)

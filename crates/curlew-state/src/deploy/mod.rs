@@ -3,6 +3,7 @@
 mod backfill;
 mod catalog_history;
 mod cron;
+mod dropped_fields;
 mod rollback;
 mod serials;
 mod staged;
@@ -21,6 +22,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 pub(crate) use self::backfill::read_progress;
 use self::catalog_history::list_retained_catalogs;
+pub(crate) use self::dropped_fields::list_narrowed_tables;
+use self::dropped_fields::{clear_rows, find_step_end, find_uncleared_table, schedule_all_tables};
 pub(crate) use self::rollback::read_previous_catalog;
 use self::serials::list_serial_effects;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
@@ -189,6 +192,13 @@ impl Overlay {
             let (table, salt) = (BuiltinTable::ActionValues, hash_value(&(self.base().epoch().0, time_ms)));
             self.effects.push(&Effect::WriteBuiltinEntry { table, key: SALT_KEY, value: Some(&salt) });
         }
+        let mut row_count = self.store.base().config().backfill_rows_per_record as usize;
+        let is_cleared = self.get_cluster_version() >= ClusterVersion::SECOND;
+        for &TableSchema { id: table, .. } in list_narrowed_tables(current, catalog).filter(|_| is_cleared) {
+            let end = find_step_end(store, table, &[], &mut row_count);
+            let end = end.as_deref();
+            self.effects.push(&Effect::DeployStep(DeployStep::ClearDroppedFields { table, start: &[], end }));
+        }
         let serial_effects = list_serial_effects(store, (current, catalog));
         for effect in serial_effects.into_iter().chain(self.list_cron_effects(time_ms, catalog)) {
             self.effects.push(&effect);
@@ -226,6 +236,8 @@ pub(crate) struct Deployment {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) bundle: Option<Arc<Bundle>>,
     pub(crate) staged: Option<Arc<StagedDeploy>>,
+    /// Whether any rows may hold values of dropped fields, which later records clear.
+    pub(crate) has_uncleared_rows: bool,
     /// The bundle that the last deploy replaced, for a [`DeployStep::KeepPrevious`] of the same record.
     replaced_bundle: Option<Arc<Bundle>>,
 }
@@ -256,7 +268,14 @@ impl Deployment {
             Bundle::new(read_bundle_text(trees, CODE_KEY)?, read_bundle_text(trees, SOURCE_MAP_KEY)?);
         let staged = trees.get(BUNDLE_TREE, STAGED_DEPLOY_KEY).map(StagedDeploy::decode).transpose();
         let staged = staged.map_err(|_| LoadError::Malformed("deploy in progress"))?.map(Arc::new);
-        Ok(Self { catalog, bundle: Some(Arc::new(bundle)), replaced_bundle: None, staged })
+        let has_uncleared_rows = find_uncleared_table(trees).is_some();
+        Ok(Self {
+            catalog,
+            bundle: Some(Arc::new(bundle)),
+            replaced_bundle: None,
+            staged,
+            has_uncleared_rows,
+        })
     }
 
     /// Applies the deploy of record `seq`, which also ends any deploy in progress.
@@ -288,6 +307,10 @@ impl Deployment {
         if *step == DeployStep::KeepPrevious {
             self.keep_as_previous(trees, seq);
         }
+        if let DeployStep::ClearDroppedFields { table, start, end } = *step {
+            clear_rows(trees, &self.catalog, table, KeyRange { start, end });
+            self.has_uncleared_rows = find_uncleared_table(trees).is_some();
+        }
         let DeployStep::Stage { deploy, code, source_map } = *step else { return };
         trees.put(BUNDLE_TREE, STAGED_DEPLOY_KEY, deploy);
         trees.put(BUNDLE_TREE, STAGED_CODE_KEY, code.as_bytes());
@@ -296,6 +319,12 @@ impl Deployment {
         deploy.start_backfill(trees);
         let catalog = self.catalog.add_staged_indexes(&deploy.plan.catalog);
         self.replace_catalog(trees, seq, &encode_value(&catalog));
+    }
+
+    /// Has the fields cleared that deploys of the first cluster version have dropped.
+    pub(crate) fn schedule_clearing(&mut self, trees: &mut Trees) {
+        schedule_all_tables(trees, &self.catalog);
+        self.has_uncleared_rows = find_uncleared_table(trees).is_some();
     }
 
     /// Does the work of the deploy in progress for the encoded batch whose writes are all in `trees`.

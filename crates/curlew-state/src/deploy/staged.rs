@@ -5,10 +5,11 @@
 //! switches to the new application or removes the hidden indexes, and holds the outcome of the deploy's
 //! call. All of the progress is replicated state, so a new leader continues where the old one stopped.
 
-use curlew_types::{CallError, DeployPlan, Epoch, Payload, Seq};
+use curlew_types::{CallError, DeployPlan, Epoch, Payload, Seq, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{BackfillJob, BackfillState, read_progress};
+use super::dropped_fields::{find_step_end, find_uncleared_table};
 use super::task_backfill::count_staged_growth;
 use super::{STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY, read_bundle_text, refuse_deploy};
 use crate::encoding::encode_value;
@@ -41,6 +42,17 @@ pub enum DeployStep<'a> {
     Cancel,
     /// Keeps the application that this record has replaced, for a rollback.
     KeepPrevious,
+    /// Removes the values of dropped fields from a range of rows. It needs `ClusterVersion::SECOND`.
+    ClearDroppedFields {
+        /// The table.
+        table: TableId,
+        /// The first key of the range.
+        #[serde(with = "serde_bytes")]
+        start: &'a [u8],
+        /// The key at which the next step starts, or `None` for the last step.
+        #[serde(with = "serde_bytes", borrow)]
+        end: Option<&'a [u8]>,
+    },
 }
 
 /// A deploy in progress, without its code.
@@ -105,8 +117,13 @@ impl Overlay {
     #[inline]
     pub fn advance_deploy(&mut self, time_ms: u64) -> DeployAdvance {
         let is_waiting = || self.is_deploy_pending() || self.backfill_pace.last_seq > self.base().seq();
-        if !self.base().has_staged_deploy() || is_waiting() {
+        let has_staged_deploy = self.base().has_staged_deploy();
+        if !(has_staged_deploy || self.base().deployment().has_uncleared_rows) || is_waiting() {
             return DeployAdvance::Idle;
+        }
+        if !has_staged_deploy {
+            self.commit_clearing(time_ms);
+            return DeployAdvance::Recorded;
         }
         let mut state = read_progress(self.base().store()).expect("a staged deploy has its progress").state;
         // The history that a restore or a recovery gave up may have cancelled the deploy.
@@ -145,13 +162,27 @@ impl Overlay {
         self.has_capacity_for_growth(count_staged_growth(self.base().store()))
     }
 
-    fn commit_backfill(&mut self, time_ms: u64) {
+    /// Returns the rows that the next backfill record may read.
+    fn choose_row_count(&mut self, time_ms: u64) -> u32 {
         if self.last_seq() != self.backfill_pace.last_seq {
             self.backfill_pace.busy_at_ms = time_ms;
         }
         let is_idle = time_ms.saturating_sub(self.backfill_pace.busy_at_ms) >= IDLE_AFTER_MS;
         let factor = if is_idle { IDLE_ROW_COUNT_FACTOR } else { 1 };
-        let row_count = self.base().config().backfill_rows_per_record.saturating_mul(factor);
+        self.base().config().backfill_rows_per_record.saturating_mul(factor)
+    }
+
+    fn commit_clearing(&mut self, time_ms: u64) {
+        let (base, mut row_count) = (self.base().clone(), self.choose_row_count(time_ms) as usize);
+        let (table, start) = find_uncleared_table(base.store()).expect("a table has uncleared rows");
+        let end = find_step_end(base.store(), table, &start, &mut row_count);
+        let (start, end) = (&start[..], end.as_deref());
+        self.effects.push(&Effect::DeployStep(DeployStep::ClearDroppedFields { table, start, end }));
+        self.backfill_pace.last_seq = self.append_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL));
+    }
+
+    fn commit_backfill(&mut self, time_ms: u64) {
+        let row_count = self.choose_row_count(time_ms);
         self.effects.push(&Effect::DeployStep(DeployStep::Backfill { row_count }));
         self.backfill_pace.last_seq = self.append_record(time_ms, &Origin::DeployStep, &Ok(Payload::NULL));
     }

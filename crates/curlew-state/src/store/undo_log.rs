@@ -14,7 +14,7 @@ use super::{
     PendingStore, ReadStore, StoreCursor, TASKS_TREE, TreeId, WriteStore, append_access, list_accesses,
 };
 use crate::Version;
-use crate::deploy::Deployment;
+use crate::deploy::{Deployment, list_narrowed_tables};
 use crate::rows::{get_index_tree, get_table_tree};
 
 const MAX_LOG_BYTES: usize = 8 << 20;
@@ -89,6 +89,7 @@ pub(crate) fn list_changed_trees(old: &Catalog, new: &Catalog) -> Vec<TreeId> {
     list_application_trees(old)
         .difference(&list_application_trees(new))
         .copied()
+        .chain(list_narrowed_tables(old, new).map(|table| get_table_tree(table.id)))
         .chain(has_changed_tasks.then_some(TASKS_TREE))
         .collect()
 }

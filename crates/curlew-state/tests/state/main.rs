@@ -5,6 +5,7 @@ mod batches;
 mod churn;
 mod deploy_limits;
 mod deploys;
+mod dropped_fields;
 mod failed_tasks;
 mod fixture;
 mod history;

@@ -104,6 +104,11 @@ impl TableSchema {
         self.columns.iter().any(|column| column.is_dropped)
     }
 
+    /// Returns whether it has dropped a field of `old`, which is an earlier schema of the same table.
+    pub fn has_dropped_field_of(&self, old: &Self) -> bool {
+        self.columns.iter().zip(&old.columns).any(|(new, old)| new.is_dropped && !old.is_dropped)
+    }
+
     /// Appends the stored `row` with null in each dropped column.
     pub fn clear_dropped_columns(&self, row: &[u8], output: &mut Vec<u8>) {
         let mut reader = msgpack::Reader::new(row);

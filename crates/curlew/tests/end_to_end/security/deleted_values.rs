@@ -80,7 +80,6 @@ fn a_backup_holds_no_value_of_a_dropped_field() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new checkpoint holds the value of a dropped field")]
 fn a_new_checkpoint_holds_no_value_of_a_dropped_field() {
     let declare_contacts = |fields: &str| {
         format!(
@@ -103,5 +102,5 @@ fn a_new_checkpoint_holds_no_value_of_a_dropped_field() {
     let bytes = Vec::from_iter(entries.flat_map(|entry| std::fs::read(entry.path()).unwrap_or_default()));
     let text = String::from_utf8_lossy(&bytes);
     assert!(text.contains(name));
-    assert!(!text.contains(phone), "known issue: a new checkpoint holds the value of a dropped field");
+    assert!(!text.contains(phone), "a new checkpoint holds the value of a dropped field");
 }
