@@ -1,6 +1,6 @@
 //! The link messages by which a listener's access to a room is checked again after its join.
 //!
-//! Access to a room includes its retained history. A listener may therefore get an event of record `s`
+//! Once it is in a room, a listener may get an event of record `s`
 //! if its access held on any version at or after record `s - 1`. The gateway keeps that rule, and the node
 //! tells it when a verdict may have changed. Each such notice precedes every event after its record.
 

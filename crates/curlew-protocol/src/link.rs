@@ -82,6 +82,9 @@ pub enum LinkRequest {
         /// The version includes this cursor. Without one, or if it is of another epoch or ahead of
         /// the node, the version includes everything that committed before the request.
         after: Option<Cursor>,
+        /// The cursor of a resume. See [`Authorization::late_grants`].
+        #[serde(default)]
+        resumed_from: Option<Cursor>,
     },
     /// Reads a page of the history, up to the frontier at most. Answered by `History`, in stream
     /// order. Allowed only after `StreamStarted`. On a restricted link, the page ends with the first of its rooms' permits.
@@ -383,6 +386,10 @@ pub struct Authorization {
     pub ended_branches: EndedBranches,
     /// The rooms that the caller may not join.
     pub refused: Vec<(RoomAddress, CallError)>,
+    /// The allowed rooms that refused the caller after the cursor of its resume, each with the last record that it may
+    /// not read.
+    #[serde(default)]
+    pub late_grants: Vec<(RoomAddress, Seq)>,
     /// Whether the access function of an allowed room read the state or the time.
     pub has_dependencies: bool,
     /// The query's result, if it ran.

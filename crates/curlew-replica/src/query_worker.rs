@@ -1,5 +1,6 @@
 //! Runs queries and rooms' access rules, each against one published version.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use curlew_queue::Share;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::Version;
 use curlew_types::{
-    Arguments, Auth, Branch, CallError, CallResult, EndedBranches, Epoch, ProcedureKind, RoomAddress,
+    Arguments, Auth, Branch, CallError, CallResult, Cursor, EndedBranches, Epoch, ProcedureKind, RoomAddress,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -30,15 +31,15 @@ use crate::{
 pub(crate) enum QueryWork {
     /// A link's `Call`.
     Call(ReplyAddress),
-    /// A link's `Authorize`, with the branch of its cursor.
-    Authorize(ReplyAddress, Option<Branch>),
+    /// A link's `Authorize`, with the branch of its cursor, and the cursor of its resume.
+    Authorize(ReplyAddress, Option<Branch>, Option<Cursor>),
     /// A link's `Access` check, whose results go back to the router.
     Access(AccessJob),
 }
 
 impl QueryWork {
     pub(crate) fn get_address(&self) -> ReplyAddress {
-        let (Self::Call(address) | Self::Authorize(address, _) | Self::Access(AccessJob { address, .. })) =
+        let (Self::Call(address) | Self::Authorize(address, ..) | Self::Access(AccessJob { address, .. })) =
             self;
         *address
     }
@@ -50,7 +51,7 @@ impl QueryWork {
     pub(crate) fn refuse(self, error: CallError, outbox: &mut Outbox) {
         match self {
             Self::Call(address) => outbox.refuse(address, error),
-            Self::Authorize(address, _) => outbox.refuse_authorization(address, error),
+            Self::Authorize(address, ..) => outbox.refuse_authorization(address, error),
             Self::Access(job) => job.refuse(&error, outbox),
         }
     }
@@ -118,7 +119,7 @@ impl QueryWorker {
     ) -> Option<LinkResponse> {
         let mut interpreter = self.interpreter.borrow_mut();
         let address = match &request.work {
-            QueryWork::Call(address) | QueryWork::Authorize(address, _) => *address,
+            QueryWork::Call(address) | QueryWork::Authorize(address, ..) => *address,
             QueryWork::Access(job) => {
                 let results = interpreter.run_with_shared_limit(|interpreter| {
                     let mut evaluator = request.create_evaluator(interpreter, &mut self.random, blamed_work);
@@ -196,6 +197,14 @@ impl QueryRequest {
 
     fn evaluate(&self, evaluator: &mut RuleEvaluator<'_>) -> Result<Authorization, CallError> {
         let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms)?;
+        let late_grants = match self.work {
+            QueryWork::Authorize(.., Some(cursor)) if cursor.epoch == self.version.epoch() => {
+                let refused_rooms = HashSet::<&RoomAddress>::from_iter(refused.iter().map(|(room, _)| room));
+                let allowed_rooms = self.rooms.iter().filter(|room| !refused_rooms.contains(room));
+                evaluator.list_late_grants(&self.auth, allowed_rooms, cursor.position)?
+            }
+            _ => Vec::new(),
+        };
         let RuleEvaluator { interpreter, random, blamed_work, .. } = evaluator;
         let query = self.call.as_ref().filter(|_| refused.is_empty());
         let query_result = query.map(|(name, arguments)| {
@@ -208,7 +217,7 @@ impl QueryRequest {
             return Err(error.clone());
         }
         let ended_branches = match self.work {
-            QueryWork::Authorize(_, Some(branch)) if Some(branch) != self.version.cursor().branch => {
+            QueryWork::Authorize(_, Some(branch), _) if Some(branch) != self.version.cursor().branch => {
                 self.version.read_ended_branches().select_branch(branch)
             }
             _ => EndedBranches::default(),
@@ -217,6 +226,7 @@ impl QueryRequest {
             cursor: self.version.cursor(),
             ended_branches,
             refused,
+            late_grants,
             has_dependencies,
             query_result,
         })

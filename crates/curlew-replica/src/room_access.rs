@@ -64,6 +64,38 @@ impl RuleEvaluator<'_> {
         Ok((refused, has_dependencies))
     }
 
+    /// Returns those of the allowed `rooms` that refused `auth` at `after`, or else on the earliest later state that the
+    /// node knows, each with the record before the one that granted access. It fails if a rule gives no verdict.
+    pub fn list_late_grants<'r>(
+        &mut self,
+        auth: &Auth,
+        rooms: impl Iterator<Item = &'r RoomAddress>,
+        after: Position,
+    ) -> Result<Vec<(RoomAddress, Seq)>, CallError> {
+        let (version, mut grants) = (self.version, Vec::new());
+        // The state before a record and the one after it each permit its events.
+        let first_seq = if after.is_record_end() { after.seq.0 } else { after.seq.0.saturating_sub(1) };
+        let first_seq = first_seq.max(version.get_earliest_past_seq().0);
+        for room in rooms {
+            let (mut candidates, mut refused_seq) = (first_seq..version.seq().0, None);
+            // Most callers have had access all along, so the search starts at the first state.
+            while !candidates.is_empty() {
+                let seq = refused_seq.map_or(candidates.start, |_| candidates.start.midpoint(candidates.end));
+                let run_rule =
+                    |transaction: &mut Transaction<'_>| self.run_rule(transaction, auth, room, Duration::MAX);
+                match version.read_past_state(Seq(seq), run_rule) {
+                    Some(Err(error)) if is_timeout(&error) || is_overloaded(&error) => return Err(error),
+                    Some(Err(_)) => (candidates.start, refused_seq) = (seq + 1, Some(Seq(seq))),
+                    Some(Ok(())) | None => candidates.end = seq,
+                }
+            }
+            grants.extend(
+                refused_seq.filter(|seq| Position::end_of(*seq) > after).map(|seq| (room.clone(), seq)),
+            );
+        }
+        Ok(grants)
+    }
+
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
     fn check_room(&mut self, auth: &Auth, address: &str, time_limit: Duration) -> Result<ReadSet, CallError> {
         let tracker = ReadTracker::default();

@@ -220,8 +220,14 @@ fn start_refresh_check(shard: &mut ShardState, id: ConnectionId, identity: Ident
     let connection = &mut shard.connections[id];
     let since = connection.suspension.as_ref().map_or(frontier.position, |suspension| suspension.since);
     connection.pending_token = Some(Box::new(PendingToken::Revocation(identity, since)));
-    let request =
-        LinkRequest::Authorize { id: request_id, auth, rooms: Vec::new(), query: None, after: None };
+    let request = LinkRequest::Authorize {
+        id: request_id,
+        auth,
+        rooms: Vec::new(),
+        query: None,
+        after: None,
+        resumed_from: None,
+    };
     if let Err(error) = shard.submit_request(request_id, request, Requester::Refresh(id)) {
         closing::close_after_refusal(shard, id, error);
     }

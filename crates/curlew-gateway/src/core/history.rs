@@ -75,6 +75,13 @@ pub(super) fn handle_history_page(
     }
     let Some(limit) = shard.get_stream_limit(connection_id) else { return };
     access::drop_withheld_events(shard, connection_id, &mut events);
+    let listener = &shard.connections[connection_id].listener;
+    if listener.has_hidden_events() {
+        let is_hidden = |event: &Event| {
+            shard.rooms.find(&event.room).is_some_and(|room| listener.is_event_hidden(room, event.position))
+        };
+        events.retain(|event| !is_hidden(event));
+    }
     // The retry reads the page again.
     if !shard.request_output_capacity(connection_id, data_bytes) {
         return;

@@ -78,6 +78,7 @@ impl RunningOperation {
         self.after = Some(part.cursor);
         if let Some(authorization) = &mut self.authorization {
             authorization.refused.extend(part.refused);
+            authorization.late_grants.extend(part.late_grants);
             authorization.has_dependencies |= part.has_dependencies;
         } else {
             self.authorization = Some(part);

@@ -189,7 +189,9 @@ fn request_authorization(shard: &mut ShardState, id: ConnectionId, query: Option
     let keys = &running.rooms[running.checked_room_count..][..running.part_room_count];
     let rooms = keys.iter().map(|&key| shard.rooms.get_address(key)).collect();
     let (auth, after) = (running.auth.clone(), running.after);
-    let request = LinkRequest::Authorize { id: request_id, auth, rooms, query, after };
+    let resumed_from =
+        if let OperationKind::Resume { cursor, .. } = running.kind { Some(cursor) } else { None };
+    let request = LinkRequest::Authorize { id: request_id, auth, rooms, query, after, resumed_from };
     if let Err(error) = shard.submit_request(request_id, request, Requester::Operation(id)) {
         fail_running_operation(shard, id, error);
     }
@@ -301,8 +303,14 @@ fn try_finish_operation(shard: &mut ShardState, id: ConnectionId) -> bool {
     }
 
     let running = shard.connections[id].take_running_operation().expect("the operation was just accessed");
-    let Authorization { cursor: version, ended_branches, mut refused, has_dependencies, query_result } =
-        running.authorization.expect("the operation is authorized");
+    let Authorization {
+        cursor: version,
+        ended_branches,
+        mut refused,
+        late_grants,
+        has_dependencies,
+        query_result,
+    } = running.authorization.expect("the operation is authorized");
     let mut refused_keys: Vec<_> =
         refused.iter().filter_map(|(address, _)| shard.rooms.find(address)).collect();
     refused_keys.sort_unstable();
@@ -329,6 +337,7 @@ fn try_finish_operation(shard: &mut ShardState, id: ConnectionId) -> bool {
         OperationKind::Resume { id: frame_id, cursor } => {
             let start = validate_resume_cursor(shard, id, &allowed_keys, cursor, version, &ended_branches);
             enter_rooms(shard, id, frame_id, &allowed_keys, start, None);
+            skip_events_before_grants(shard, id, late_grants);
         }
         OperationKind::Recheck { .. } => confirm_authentication(shard, id),
         OperationKind::Leave => unreachable!("a leave finishes when it starts"),
@@ -416,6 +425,17 @@ fn enter_rooms(
     shard.rooms.park_memberships(listener);
     if let Some((through, reason)) = last_gap {
         outbox::send_gap(shard, id, &gap_rooms, through, reason);
+    }
+}
+
+/// Gives connection `id`, which has just resumed, a gap notice in place of each room's events through its record.
+fn skip_events_before_grants(shard: &mut ShardState, id: ConnectionId, mut grants: Vec<(RoomAddress, Seq)>) {
+    grants.sort_by_key(|(_, seq)| *seq);
+    for grants in grants.chunk_by(|left, right| left.1 == right.1) {
+        let (keys, seq) =
+            (Vec::from_iter(grants.iter().filter_map(|(room, _)| shard.rooms.find(room))), grants[0].1);
+        outbox::send_gap(shard, id, &keys, seq, GapReason::HistoryExpired);
+        shard.connections[id].listener.hide_events(&keys, Position::end_of(seq));
     }
 }
 

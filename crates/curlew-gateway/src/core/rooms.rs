@@ -106,6 +106,13 @@ struct Membership {
     parked_index: Option<u32>,
 }
 
+/// The events that a listener may not read.
+struct HiddenEvents {
+    /// The position through which each room's events are hidden.
+    ends: BTreeMap<RoomKey, Position>,
+    last_end: Position,
+}
+
 /// One connection's rooms and its position in their merged stream.
 pub(super) struct Listener {
     /// Every event of its rooms through here is in the connection's socket or outbox.
@@ -114,6 +121,8 @@ pub(super) struct Listener {
     pub woken_at: Duration,
     memberships: BTreeMap<RoomKey, MembershipKey>,
     unread: Vec<MembershipKey>,
+    /// `None` unless it has resumed from before it had access to a room.
+    hidden: Option<Box<HiddenEvents>>,
     /// The sum of [`measure_membership`] over its rooms.
     size_bytes: usize,
 }
@@ -125,6 +134,7 @@ impl Listener {
             woken_at: Duration::ZERO,
             memberships: BTreeMap::new(),
             unread: Vec::new(),
+            hidden: None,
             size_bytes: 0,
         }
     }
@@ -163,6 +173,24 @@ impl Listener {
         let Some(index) = self.unread.iter().copied().rposition(is_held) else { return false };
         self.unread[index..].rotate_left(1);
         true
+    }
+
+    /// Keeps the events of `rooms` through `end` from it.
+    pub fn hide_events(&mut self, rooms: &[RoomKey], end: Position) {
+        let hidden = self
+            .hidden
+            .get_or_insert_with(|| Box::new(HiddenEvents { ends: BTreeMap::new(), last_end: end }));
+        hidden.ends.extend(rooms.iter().map(|&room| (room, end)));
+        hidden.last_end = hidden.last_end.max(end);
+    }
+
+    /// Returns whether any of its next events may be hidden. The shared buffers cannot omit those.
+    pub fn has_hidden_events(&self) -> bool {
+        self.hidden.as_ref().is_some_and(|hidden| self.position < hidden.last_end)
+    }
+
+    pub fn is_event_hidden(&self, room: RoomKey, position: Position) -> bool {
+        self.hidden.as_ref().and_then(|hidden| hidden.ends.get(&room)).is_some_and(|end| position <= *end)
     }
 
     pub fn mark_unread(&mut self, membership: MembershipKey) {
@@ -373,6 +401,7 @@ impl RoomTable {
             self.release(key);
         }
         listener.unread.retain(|&membership| self.memberships.contains_key(membership));
+        listener.hidden.take_if(|_| listener.memberships.is_empty());
     }
 
     /// Parks the listener's memberships in rooms that have nothing after its position.
@@ -396,7 +425,10 @@ impl RoomTable {
 
     /// Returns whether the listener's next events are no longer, or were never, in the buffers.
     pub fn needs_history(&self, listener: &Listener) -> bool {
-        self.iterate_unread_rooms(listener).any(|key| self.rooms[key].has_evicted_after(listener.position))
+        (listener.has_unread() && listener.has_hidden_events())
+            || self
+                .iterate_unread_rooms(listener)
+                .any(|key| self.rooms[key].has_evicted_after(listener.position))
     }
 
     /// Returns whether the buffers hold an event through `end` that the listener has not been sent.

@@ -499,6 +499,7 @@ impl NodeLink {
                 let result = match cluster.check_revocation(&auth) {
                     Ok(()) if is_overdue => Err(CallError::system(SystemCode::TimeLimitExceeded, "too slow")),
                     result => result.map(|()| Authorization {
+                        late_grants: Vec::new(),
                         ended_branches: Default::default(),
                         cursor: version,
                         refused,

@@ -48,6 +48,7 @@ enum RequestKind {
         rooms: Vec<RoomAddress>,
         query: Option<(Arc<str>, Arguments)>,
         after: Option<Cursor>,
+        resumed_from: Option<Cursor>,
     },
     ReadLog {
         request: LogRequest,
@@ -113,8 +114,8 @@ impl Router {
     ) {
         let (id, kind) = match request {
             LinkRequest::Call { id, call } => (id, RequestKind::Call(call)),
-            LinkRequest::Authorize { id, auth, rooms, query, after } => {
-                (id, RequestKind::Authorize { auth, rooms, query, after })
+            LinkRequest::Authorize { id, auth, rooms, query, after, resumed_from } => {
+                (id, RequestKind::Authorize { auth, rooms, query, after, resumed_from })
             }
             LinkRequest::Admin { id, auth, request } => {
                 if let Err(error) = self.version.check_revocation(&auth) {
@@ -346,7 +347,7 @@ impl Router {
     fn choose_route(&self, request: &Request, passed_barrier: bool) -> Route {
         match &request.kind {
             RequestKind::Call(call) => choose_call_route(&self.version, call, passed_barrier),
-            RequestKind::Authorize { auth, rooms, query, after } => {
+            RequestKind::Authorize { auth, rooms, query, after, .. } => {
                 let query = query.as_ref().map(|(name, arguments)| (&**name, arguments));
                 choose_join_route(&self.version, auth, rooms, query, *after, passed_barrier)
             }
@@ -403,11 +404,13 @@ impl Router {
         let (version, time_ms) = (self.version.clone(), self.members.get_time_ms(now));
         let request = match kind {
             RequestKind::Call(call) => QueryRequest::from_call(address, call, version, time_ms),
-            RequestKind::Authorize { auth, rooms, query, after } => {
+            RequestKind::Authorize { auth, rooms, query, after, resumed_from } => {
                 // The gateway sends `joined` only once its frontier has reached the version.
                 self.streams.send_frontier(address.link, outbox);
-                let (work, share) =
-                    (QueryWork::Authorize(address, after.and_then(|after| after.branch)), Share::Joins);
+                let (work, share) = (
+                    QueryWork::Authorize(address, after.and_then(|after| after.branch), resumed_from),
+                    Share::Joins,
+                );
                 QueryRequest {
                     work,
                     share,

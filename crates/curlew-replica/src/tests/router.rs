@@ -168,6 +168,7 @@ fn a_node_serves_no_read_until_it_has_applied_the_epoch_of_consensus() {
     let after = Some(create_state().publish().cursor());
     let join = LinkRequest::Authorize {
         id: 1,
+        resumed_from: None,
         auth: Arc::new(Auth::ANONYMOUS),
         rooms: Vec::new(),
         query: None,
@@ -186,7 +187,14 @@ fn a_join_that_names_an_unknown_room_or_query_waits_for_a_barrier() {
     {
         let query = query.map(|name| (name.into(), create_call(name, 1).arguments));
         let auth = Arc::new(Auth::ANONYMOUS);
-        let join = LinkRequest::Authorize { id: 1, auth, rooms: vec![room.into()], query, after };
+        let join = LinkRequest::Authorize {
+            id: 1,
+            resumed_from: None,
+            auth,
+            rooms: vec![room.into()],
+            query,
+            after,
+        };
         assert_eq!(has_requested_barrier(join), expects_barrier, "{room}");
     }
 }
@@ -201,6 +209,7 @@ fn a_read_with_an_unknown_argument_or_without_a_role_waits_for_a_barrier() {
     let (after, auth) = (Some(create_state().publish().cursor()), Arc::new(Auth::ANONYMOUS));
     let create_join = |room: &str, query| LinkRequest::Authorize {
         id: 1,
+        resumed_from: None,
         auth: Arc::clone(&auth),
         rooms: vec![room.into()],
         query,
@@ -333,7 +342,14 @@ fn a_room_refusal_that_read_the_time_is_decided_after_a_barrier() {
         };
         let requests = [
             LinkRequest::Access(AccessRequest::Check { id: 1, checks: vec![check], after }),
-            LinkRequest::Authorize { id: 1, auth, rooms: vec![room.into()], query: None, after: Some(after) },
+            LinkRequest::Authorize {
+                id: 1,
+                resumed_from: None,
+                auth,
+                rooms: vec![room.into()],
+                query: None,
+                after: Some(after),
+            },
         ];
         assert_eq!(
             requests.map(|request| check_access_on_stale_node(request, committed)),

@@ -33,6 +33,12 @@ impl Checker {
         );
     }
 
+    /// Returns whether the record after `cursor` gave `guest` access to `room`, so that a resume may skip to it.
+    pub fn precedes_grant(&self, guest: usize, room: &str, cursor: Cursor) -> bool {
+        matches!(self.list_records_from(cursor, 0), [before, after, ..]
+            if !allows_guest(before, guest, room) && allows_guest(after, guest, room))
+    }
+
     /// Checks that `room` has refused `guest` at some time since its stream's `start`.
     pub fn check_guest_removal(&self, guest: usize, room: &str, start: Cursor) {
         assert!(

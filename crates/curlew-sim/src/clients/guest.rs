@@ -61,7 +61,22 @@ impl World {
         );
         let parse_gap_rooms =
             || serde_json::from_value(data["rooms"].clone()).expect("a gap notice has rooms");
+        let gap_seq = Seq(data["seq"].as_u64().unwrap_or(0));
+        let precedes_grants = |epoch| {
+            let rooms: Vec<RoomAddress> = parse_gap_rooms();
+            rooms
+                .iter()
+                .all(|room| self.checker.precedes_grant(guest.number, room, Cursor::end_of(epoch, gap_seq)))
+        };
         match (name, cursor, &mut listener.stream) {
+            ("gap", None, Some(stream))
+                if data["reason"] == "history_expired"
+                    && guest.joined_seq.is_some()
+                    && precedes_grants(stream.cursor.epoch) =>
+            {
+                stream.events.gaps.add_notice(parse_gap_rooms(), gap_seq);
+                return true;
+            }
             ("gap", None, Some(_))
                 if data["reason"] == "history_expired" && self.checker.keeps_all_history =>
             {

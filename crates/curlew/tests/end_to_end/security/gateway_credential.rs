@@ -91,6 +91,7 @@ fn a_stolen_gateway_credential_claims_no_identity_whose_token_it_lacks() {
         let auth = claim_admin(Some("bob"), &token);
         let join = LinkRequest::Authorize {
             id: 1,
+            resumed_from: None,
             auth: auth.clone(),
             rooms: vec!["user:bob".into()],
             query: None,

@@ -295,22 +295,53 @@ fn a_stream_that_continues_across_a_deploy_of_code_only_is_told_to_check_again()
     assert_eq!(resets, [true, false]);
 }
 
+fn resume_rooms(url: &str, token: &str, rooms: &[&str], cursor: Cursor) -> Socket {
+    let mut socket = Socket::open(url, Some(token));
+    socket.read_frame("welcome");
+    socket.send(json!({"resume": {"id": 1, "rooms": rooms, "cursor": cursor.to_string()}}));
+    socket
+}
+
 #[test]
-#[should_panic(expected = "known issue: a resume reads events from before its access")]
 fn a_resume_gets_no_event_from_before_its_access_was_granted() {
     let (cluster, admin) = start_application(1);
-    let cursor = post_for_cursor(&admin, "lobby");
-    post_message(&admin, &["desk"], "before");
+    let (_gateway, gateway_url) = start_restricted_gateway(&cluster);
+    let (cursor, rooms) = (post_for_cursor(&admin, "lobby"), ["desk", "payroll", "drivers"]);
+    post_message(&admin, &rooms, "before");
+    let last_hidden = post_for_cursor(&admin, "desk");
     admin.call("putSeat", json!({"id": 1, "subject": "ann", "isActive": true}));
-    post_message(&admin, &["desk"], "after");
-    let mut socket = Socket::open(&cluster.urls()[0], Some(&cluster.mint_token("ann", &[]).unwrap()));
-    socket.read_frame("welcome");
-    socket.send(json!({"resume": {"id": 1, "rooms": ["desk"], "cursor": cursor.to_string()}}));
-    // A gap notice may precede it.
-    while socket.read_any_frame().get("joined").is_none() {}
-    post_message(&admin, &["desk"], "last");
-    let first_text = socket.read_frame("events")["items"][0][3].take();
-    assert_ne!(first_text, "before", "known issue: a resume reads events from before its access");
+    post_message(&admin, &["desk", "drivers"], "after the row");
+    cluster.deploy(create_application(&SOURCE.replace(r#"["driver"]"#, r#""public""#)).path()).unwrap();
+    post_message(&admin, &["drivers"], "after the deploy");
+    for url in [&cluster.urls()[0], &gateway_url] {
+        let mut socket = resume_rooms(url, &cluster.mint_token("ann", &[]).unwrap(), &rooms, cursor);
+        socket.read_frame("joined");
+        let gap = socket.read_frame("gap");
+        assert_eq!((&gap["rooms"], &gap["seq"]), (&json!(["desk"]), &json!(last_hidden.position.seq.0)));
+        assert_eq!(socket.read_frame("gap")["rooms"], json!(["drivers"]));
+        expect_message(&mut socket, "payroll", "before");
+        expect_message(&mut socket, "desk", "after the row");
+        expect_message(&mut socket, "drivers", "after the deploy");
+    }
+}
+
+/// A cursor names no token, and a node does not know which roles its subject had.
+#[test]
+#[should_panic(expected = "known issue: a new role reads earlier events")]
+fn a_resume_gets_no_event_from_before_its_subject_had_the_role() {
+    let (cluster, admin) = start_application(1);
+    let cursor = post_for_cursor(&admin, "lobby");
+    post_message(&admin, &["drivers"], "before");
+    let token = mint_token(&read_secret(&cluster), "ann", "driver");
+    let mut socket = resume_rooms(&cluster.urls()[0], &token, &["drivers"], cursor);
+    socket.read_frame("joined");
+    post_message(&admin, &["drivers"], "last");
+    let frame = std::iter::repeat_with(|| socket.read_any_frame()).find(|frame| frame.get("gap").is_none());
+    assert_ne!(
+        frame.unwrap()["events"]["items"][0][3],
+        "before",
+        "known issue: a new role reads earlier events"
+    );
 }
 
 #[test]

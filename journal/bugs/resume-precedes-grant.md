@@ -1,0 +1,28 @@
+# A resume read events from before its access (partly open)
+
+**Found by** the project's own review of the guide, and shown on a running node by an independent model tester. A caller whom a room had refused was added to it, resumed
+from an earlier cursor, and got the events of the time in between.
+
+**Cause.** A resume ran the room's rule only on the current state.
+
+**The fix.** The node also runs it on the state at the cursor, or on the earliest later one in its [undo log](listener-misses-permitted-events.md). After a refusal it bisects for
+the record that granted access. The gateway sends a gap notice for that room, and omits its earlier events. The listener's other rooms lose nothing: it reads
+pages of the history until it has passed the grant, because the shared buffers cannot omit events.
+
+Moving the whole resume to the grant was simpler, and was rejected because it would lose permitted events of the other rooms.
+
+**Cost.** A resume from before the newest record runs each room's rule twice, or more after a refusal. A listener whose access was withdrawn and restored while it was away can
+now get a gap notice. The link has two optional fields. Speed was not measured.
+
+## Open
+
+| Case | Why |
+|---|---|
+| The access comes from a new token's roles or claims. | No state says what the subject's earlier tokens allowed. An issue time is no bound: every client that reconnects with a fresh token would lose its events. |
+| The grant is older than the undo log, which holds 8 MiB and nothing from before a checkpoint was loaded. The history holds 10 minutes. | A member of long standing looks the same. A gap notice for both would break resumes after each restart, and after seconds under load. |
+| The caller had access at its cursor, lost it and regained it. | Only a run on every state between would show that. |
+| The holder of a gateway credential has the new member's token. | The gateway omits the events, and a permit covers the room's history. |
+
+The first three need cursors that are signed for a subject and its rooms, which protocol 2 lacks.
+
+**Tests.** `a_resume_gets_no_event_from_before_its_access_was_granted`. Expected to fail: `a_resume_gets_no_event_from_before_its_subject_had_the_role`.
