@@ -100,7 +100,7 @@ pub(super) async fn serve(
             None => Box::pin(serve_connection(stream, permit, client, task_state, router, lifecycle)),
             Some(handshaker) => Box::pin(async move {
                 let stream = tokio::select! {
-                    stream = task_state.track_handshake(handshaker.accept_stream(stream)) => stream,
+                    stream = task_state.track_handshake(handshaker.accept_stream(stream, &task_state)) => stream,
                     _ = wait_for_stop(&mut lifecycle) => None,
                 };
                 if let Some(stream) = stream {

@@ -8,8 +8,8 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Wake, Waker};
 use std::time::{Duration, Instant};
 
@@ -24,12 +24,23 @@ const MIN_EVICTION_AGE: Duration = Duration::from_secs(1);
 pub(super) struct BlockedState {
     pub is_read_blocked: AtomicBool,
     pub is_write_blocked: AtomicBool,
+    /// When the connection was accepted, or last left a queue of the gateway. It is `None` in such a queue.
+    started_at: Mutex<Option<Instant>>,
 }
 
 impl BlockedState {
     /// Returns the state of a connection whose task has not run yet.
     pub fn new() -> Self {
-        Self { is_read_blocked: AtomicBool::new(false), is_write_blocked: AtomicBool::new(false) }
+        let [is_read_blocked, is_write_blocked] = [false; 2].map(AtomicBool::new);
+        Self { is_read_blocked, is_write_blocked, started_at: Mutex::new(Some(Instant::now())) }
+    }
+
+    /// Runs `wait`, which is for a resource of the gateway. That time does not count against the client.
+    pub async fn track_queueing<T>(&self, wait: impl Future<Output = T>) -> T {
+        *self.started_at.lock().expect("no holder panics") = None;
+        let output = wait.await;
+        *self.started_at.lock().expect("no holder panics") = Some(Instant::now());
+        output
     }
 
     /// Runs a TLS `handshake`. It counts as blocked while it is pending, but not once it only waits for a thread.
@@ -43,6 +54,12 @@ impl BlockedState {
         let output = output.await;
         self.is_read_blocked.store(false, Ordering::Relaxed);
         output
+    }
+
+    /// Returns the connection's start, if it may be evicted at `now`.
+    fn find_evictable_start(&self, now: Instant) -> Option<Instant> {
+        let started_at = *self.started_at.lock().expect("no holder panics");
+        started_at.filter(|started_at| now >= *started_at + MIN_EVICTION_AGE && self.is_blocked())
     }
 
     fn is_blocked(&self) -> bool {
@@ -64,7 +81,6 @@ impl Wake for HandshakeWaker {
 
 struct ShortLivedConnection {
     network: IpAddr,
-    accepted_at: Instant,
     blocked_state: Arc<BlockedState>,
     task: AbortHandle,
 }
@@ -102,9 +118,8 @@ impl HttpConnections {
         address: IpAddr,
         blocked_state: Arc<BlockedState>,
     ) {
-        let (task, network, accepted_at) = (self.tasks.spawn(task), get_network(address), Instant::now());
-        self.short_lived
-            .insert(task.id(), ShortLivedConnection { network, accepted_at, blocked_state, task });
+        let (task, network) = (self.tasks.spawn(task), get_network(address));
+        self.short_lived.insert(task.id(), ShortLivedConnection { network, blocked_state, task });
     }
 
     /// Waits until a connection has ended. Returns `None` if there is none.
@@ -128,15 +143,13 @@ impl HttpConnections {
         let mut counts = HashMap::<IpAddr, usize>::new();
         self.short_lived.values().for_each(|connection| *counts.entry(connection.network).or_default() += 1);
         let (largest_count, now) = (counts.values().copied().max().unwrap_or(0), Instant::now());
-        let is_evictable = |connection: &&ShortLivedConnection| {
-            2 * counts[&connection.network] >= largest_count
-                && now >= connection.accepted_at + MIN_EVICTION_AGE
-                && connection.blocked_state.is_blocked()
-        };
-        let mut candidates: Vec<_> = self.short_lived.values().filter(is_evictable).collect();
-        candidates
-            .sort_by_cached_key(|connection| (Reverse(counts[&connection.network]), connection.accepted_at));
-        candidates.iter().take(self.max_count.div_ceil(8)).for_each(|connection| connection.task.abort());
+        let mut candidates = Vec::from_iter(self.short_lived.values().filter_map(|connection| {
+            let (count, started_at) =
+                (counts[&connection.network], connection.blocked_state.find_evictable_start(now)?);
+            (2 * count >= largest_count).then_some(((Reverse(count), started_at), &connection.task))
+        }));
+        candidates.sort_by_key(|(order, _)| *order);
+        candidates.iter().take(self.max_count.div_ceil(8)).for_each(|(_, task)| task.abort());
     }
 }
 
@@ -154,5 +167,21 @@ mod tests {
         sender.send(()).unwrap();
         assert!(!state.is_blocked());
         assert!(poll_handshake().is_ready() && !state.is_blocked());
+    }
+
+    #[test]
+    fn a_handshake_is_not_evicted_for_its_time_in_a_queue() {
+        let (state, (sender, receiver)) = (Arc::new(BlockedState::new()), tokio::sync::oneshot::channel());
+        let mut handshake = pin!(state.track_handshake(async {
+            state.track_queueing(receiver).await.unwrap();
+            std::future::pending::<()>().await;
+        }));
+        let mut poll_handshake = || handshake.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        assert!(poll_handshake().is_pending());
+        assert_eq!(state.find_evictable_start(Instant::now() + 10 * MIN_EVICTION_AGE), None);
+        let dequeued_at = Instant::now();
+        sender.send(()).unwrap();
+        assert!(poll_handshake().is_pending());
+        assert!(state.find_evictable_start(Instant::now() + MIN_EVICTION_AGE) >= Some(dequeued_at));
     }
 }
