@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use rustls::ServerConfig;
 use rustls::server::Acceptor;
+use rustls::{HandshakeKind, ServerConfig};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
@@ -83,30 +83,45 @@ impl Handshaker {
         let _permit =
             state.track_queueing(self.permits.acquire()).await.expect("the semaphore is never closed");
         let handshake = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
-        let acquire_permit = async {
-            let permit = self.key_exchange_permits.acquire().await.expect("the semaphore is never closed");
-            // The other ready tasks run first, so further key exchanges wait for a permit and not in the runtime's queue.
-            tokio::task::yield_now().await;
-            permit
-        };
-        let key_exchange_permit =
-            state.track_queueing(timeout_at(key_exchange_deadline, acquire_permit)).await?;
-        if let Some(readiness) = handshake.io.ready(Interest::READABLE).now_or_never()
-            && readiness?.is_read_closed()
-        {
-            return Err(io::Error::new(
-                io::ErrorKind::UnexpectedEof,
-                "the client left before the key exchange",
-            ));
-        }
+        self.wait_for_key_exchange(&handshake.io, state, key_exchange_deadline).await?;
         let ticketer = Arc::new(ConnectionTicketer::new(self.certificates.get_ticket_sealer()));
-        let mut config = self.config.clone();
+        let (mut config, mut kind) = (self.config.clone(), None);
         config.ticketer = ticketer.clone();
-        // This call computes the key exchange and the signature.
-        let stream = handshake
-            .into_stream_with(config.into(), |session| ticketer.set_version(session.protocol_version()));
-        drop(key_exchange_permit);
-        stream.await
+        let mut handshake = handshake.into_stream_with(config.into(), |session| {
+            ticketer.set_version(session.protocol_version());
+            kind = session.handshake_kind();
+        });
+        // A client without a key share of the chosen group, such as a browser, sends one in a second `ClientHello`.
+        if kind == Some(HandshakeKind::FullWithHelloRetryRequest) {
+            if let Some(result) = (&mut handshake).now_or_never() {
+                return result;
+            }
+            let stream = handshake.get_ref().expect("the handshake is pending");
+            stream.readable().await?;
+            self.wait_for_key_exchange(stream, state, key_exchange_deadline).await?;
+        }
+        handshake.await
+    }
+
+    /// Waits until a `ClientHello` of `stream` may be answered. Fails at `deadline`, or if the client has left.
+    async fn wait_for_key_exchange(
+        &self,
+        stream: &TcpStream,
+        state: &BlockedState,
+        deadline: Instant,
+    ) -> io::Result<()> {
+        let wait = async {
+            let _permit = self.key_exchange_permits.acquire().await.expect("the semaphore is never closed");
+            // The other ready tasks run first, so further handshakes wait for a permit and not in the runtime's queue.
+            tokio::task::yield_now().await;
+        };
+        state.track_queueing(timeout_at(deadline, wait)).await?;
+        match stream.ready(Interest::READABLE).now_or_never().transpose()? {
+            Some(readiness) if readiness.is_read_closed() => {
+                Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the client left before the key exchange"))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
