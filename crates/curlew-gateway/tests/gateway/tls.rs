@@ -121,8 +121,9 @@ fn the_records_that_stalled_sockets_have_not_sent_count_against_the_output_pool(
     });
     let listeners: Vec<_> = (0..30).map(|_| server.open_listener()).collect();
     let mut cluster = server.gateway.cluster.lock();
-    for _ in 0..8_000 {
-        cluster.commit(&["a"], &json!("x".repeat(1_000)));
+    // Each event nearly fills a record, so a blocked socket holds about one record however few events a run has.
+    for _ in 0..500 {
+        cluster.commit(&["a"], &json!("x".repeat(16_200)));
     }
     drop(cluster);
     wait_until(|| listeners.iter().any(|socket| socket.0.get_ref().sock.take_error().unwrap().is_some()));
