@@ -39,8 +39,4 @@ At first that held for packages too, which [broke some of them](unused-package-c
 An independent model tester of the fix compared it with 0.4.0 on 64 uses of npm packages, 83 small programs with enums, namespaces, classes and CommonJS, the guide's recipes, and a rolling upgrade with a stored bundle.
 It found [one regression](unused-package-code.md), and no wrong value. An enum that the top level reads before its declaration, or through a cycle of imports, now fails the deploy, as the output of `tsc` with `isolatedModules` does.
 
-## What remains
-
-- CommonJS without `"use strict"` runs in strict mode, so `arguments` does not follow an assigned parameter. The bundle is one strict function, and only strict code compiles, so sloppy modules would lose compilation.
-  Refusing them would refuse most older packages, few of which depend on the mode. `a_commonjs_module_without_use_strict_runs_in_sloppy_mode` is expected to fail.
-- `module.run()` after `import * as module` passes no `this`.
+What differed after that is in [its own entry](bundler-linking-differences.md).

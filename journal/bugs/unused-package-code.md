@@ -20,7 +20,7 @@ If an import is unresolved, a second, optimizing build tells whether it is in a 
 
 **Tests.** In `bundling` of `curlew-script`: `the_unused_parts_of_a_package_do_not_run`, `a_package_keeps_the_statements_that_affect_its_used_parts`, `an_error_has_its_location_after_removed_statements` and `a_node_module_may_be_required_in_a_branch_for_development`.
 
-**An independent model tester of the fix** compared 156 small packages with Node: getters, proxies, iterators, patterns, class bodies, CommonJS imports and each form of `sideEffects`. Two kinds differ, as they did in 0.4.0, and each has a test in `bundling` that is expected to fail:
+**An independent model tester of the fix** compared 156 small packages with Node: getters, proxies, iterators, patterns, class bodies, CommonJS imports and each form of `sideEffects`. Two kinds differed, as they did in 0.4.0, and were [fixed later](bundler-linking-differences.md):
 
 - oxc assumes that `valueOf` and `toString` have no effect in a comparison, a computed key or a call such as `String(x)`, so such an unused declaration is removed (21 of the cases). A fix needs an analysis of effects of our own.
 - With `export * from` a CommonJS module, that module does not run if none of its names is used. This also happens without `pruning.rs`.

@@ -12,6 +12,7 @@ use rolldown_error::{BuildDiagnostic, DiagnosticOptions, EventKind};
 
 use crate::plugin::AliasPlugin;
 use crate::pruning::prune_packages;
+use crate::receivers::{ReceiverPass, find_receiver_uses};
 use crate::{Bundle, BundleError};
 
 /// The embedded package's name, which is also the directory of its modules in source maps.
@@ -42,7 +43,7 @@ pub(crate) fn build_bundle(
         .map(|&(specifier, path)| Ok((specifier.to_owned(), resolve_module_id(path)?)))
         .collect::<Result<Vec<_>, BundleError>>()?;
     let embedded_prefix = format!("{}/", directory.join(SERVER_PACKAGE).display());
-    let mut plugin = AliasPlugin { aliases, embedded_prefix };
+    let mut plugin = AliasPlugin { aliases, embedded_prefix, receiver_pass: ReceiverPass::Unchanged };
     let input = match target {
         Target::Browser => entry_id,
         Target::Interpreter(entry_module) => {
@@ -52,7 +53,7 @@ pub(crate) fn build_bundle(
             plugin.format_embedded_id(entry_module)
         }
     };
-    let build = run_rolldown(create_options(input, &directory, target), plugin, &directory);
+    let build = link_modules(create_options(input, &directory, target), plugin, &directory);
 
     // A runtime cannot block a thread of another runtime, which the caller's may be.
     std::thread::scope(|scope| {
@@ -118,6 +119,23 @@ fn create_options(input: String, directory: &Path, target: Target) -> BundlerOpt
         }),
         ..Default::default()
     }
+}
+
+/// Builds the bundle, and builds it again if a function that reads `this` has lost its module's namespace.
+async fn link_modules(
+    options: BundlerOptions,
+    plugin: AliasPlugin,
+    directory: &Path,
+) -> Result<Bundle, BundleError> {
+    let run_pass = |receiver_pass| {
+        run_rolldown(options.clone(), AliasPlugin { receiver_pass, ..plugin.clone() }, directory)
+    };
+    let bundle = run_pass(ReceiverPass::Unchanged).await?;
+    if !find_receiver_uses(&bundle.code).has_plain_call {
+        return Ok(bundle);
+    }
+    let names = find_receiver_uses(&run_pass(ReceiverPass::Probe).await?.code).member_names;
+    if names.is_empty() { Ok(bundle) } else { run_pass(ReceiverPass::Keep(names)).await }
 }
 
 async fn run_rolldown(

@@ -1,11 +1,14 @@
 //! Bundles TypeScript and its npm packages into one script, without Node.
 
 mod build;
+mod conversions;
 mod lowering;
+mod mapped_arguments;
 mod normalization;
 mod packages;
 mod plugin;
 mod pruning;
+mod receivers;
 mod views;
 
 use std::path::{Path, PathBuf};

@@ -13,6 +13,7 @@ use oxc::span::SPAN;
 /// Normalizes `program`, which is the value of a JSON module if `is_json`.
 pub(crate) fn normalize_program<'a>(allocator: &'a Allocator, program: &mut Program<'a>, is_json: bool) {
     let builder = AstBuilder::new(allocator);
+    import_re_exported_modules(program, &builder);
     for statement in &mut program.body {
         let declaration = match statement {
             Statement::ExportDeclaration(export) => Some(&mut export.declaration),
@@ -23,6 +24,29 @@ pub(crate) fn normalize_program<'a>(allocator: &'a Allocator, program: &mut Prog
         }
     }
     Normalizer { builder, is_json }.visit_program(program);
+}
+
+/// rolldown does not run a CommonJS module after `export * from`, unless one of its names is used.
+fn import_re_exported_modules<'a>(program: &mut Program<'a>, builder: &AstBuilder<'a>) {
+    for index in (0..program.body.len()).rev() {
+        if let Statement::ExportAllDeclaration(export) = &program.body[index]
+            && export.export_kind.is_value()
+            && export.exported.is_none()
+            && export.with_clause.is_none()
+        {
+            let (span, source) = (export.span, export.source.clone());
+            let import = Statement::new_import_declaration(
+                span,
+                None,
+                source,
+                None,
+                None,
+                export.export_kind,
+                builder,
+            );
+            program.body.insert(index, import);
+        }
+    }
 }
 
 /// rolldown declares a top-level class with `var`, so reading it too early would give `undefined` and not throw.

@@ -14,8 +14,10 @@ use rolldown_common::RUNTIME_MODULE_KEY;
 use string_wizard::{Hires, SourceMapOptions};
 
 use crate::lowering::lower_declarations;
+use crate::mapped_arguments::map_arguments;
 use crate::normalization::normalize_program;
 use crate::packages::load_adapted_package;
+use crate::receivers::ReceiverPass;
 
 macro_rules! embed_modules {
     ($($name:literal),*) => {
@@ -58,6 +60,7 @@ pub(crate) struct AliasPlugin {
     /// The start of the embedded modules' ids. It is under the entry's directory, because rolldown makes
     /// source map paths by relating each id to that directory.
     pub(crate) embedded_prefix: String,
+    pub(crate) receiver_pass: ReceiverPass,
 }
 
 impl AliasPlugin {
@@ -110,16 +113,17 @@ impl Plugin for AliasPlugin {
         _: SharedTransformPluginContext,
         args: &HookTransformArgs<'_>,
     ) -> HookTransformReturn {
-        let source_type = match args.module_type {
-            ModuleType::Ts => SourceType::ts(),
-            ModuleType::Tsx => SourceType::tsx(),
+        let output = match args.module_type {
+            ModuleType::Ts => lower_declarations(args.code, SourceType::ts()),
+            ModuleType::Tsx => lower_declarations(args.code, SourceType::tsx()),
             _ if args.id == RUNTIME_MODULE_KEY => {
                 let code = args.code.replace(REQUIRE_TEXT, RETRYING_REQUIRE_TEXT);
                 return Ok(Some(HookTransformOutput { code: Some(code), ..Default::default() }));
             }
-            _ => return Ok(None),
+            ModuleType::Js if !args.id.ends_with(".mjs") => map_arguments(args.code),
+            _ => None,
         };
-        Ok(lower_declarations(args.code, source_type).map(|output| {
+        Ok(output.map(|output| {
             let options =
                 SourceMapOptions { source: args.id.into(), hires: Hires::Boundary, include_content: false };
             HookTransformOutput {
@@ -136,7 +140,10 @@ impl Plugin for AliasPlugin {
         mut args: HookTransformAstArgs<'_>,
     ) -> HookTransformAstReturn {
         let is_json = *args.module_type == ModuleType::Json;
-        args.ast.program.with_mut(|fields| normalize_program(fields.allocator, fields.program, is_json));
+        args.ast.program.with_mut(|fields| {
+            normalize_program(fields.allocator, fields.program, is_json);
+            self.receiver_pass.rewrite_program(fields.allocator, fields.program);
+        });
         Ok(args.ast)
     }
 

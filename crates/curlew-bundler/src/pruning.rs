@@ -19,8 +19,10 @@ use oxc_resolver::{ResolveOptions, Resolver};
 use rolldown_common::{OutputChunk, PackageJson};
 use rolldown_sourcemap::SourceMap;
 
+use crate::conversions::may_convert_object;
+
 /// rolldown's helper that restores the `name` of its first argument.
-const NAME_HELPER: &str = "__name";
+pub(crate) const NAME_HELPER: &str = "__name";
 
 /// Returns the code and the source map of `chunk` without the unreachable statements, whose lines become empty.
 /// `None` means that `chunk` stays as it is.
@@ -146,7 +148,13 @@ impl TopLevel {
                 matches!(statement, Statement::FunctionDeclaration(_) | Statement::VariableDeclaration(_));
             let cause = match module {
                 None => Some(Node::Root),
-                Some(_) if is_declaration && !statement.may_have_side_effects(self) => None,
+                Some(_)
+                    if is_declaration
+                        && !statement.may_have_side_effects(self)
+                        && !may_convert_object(statement, self) =>
+                {
+                    None
+                }
                 Some(_) if let Some(id) = self.find_named_function(statement) => Some(Node::Symbol(id)),
                 // A statement without a name of its own module is there for other modules, whatever the package says.
                 Some(module)

@@ -61,11 +61,36 @@ fn a_handler_with_a_renamed_function_compiles_and_sees_its_name() {
 }
 
 #[test]
+fn arguments_follows_the_parameters_only_in_a_sloppy_function() {
+    for (function, expected) in [
+        ("function (a) { a = Math.min(a, 5); return arguments[0]; }", "5"),
+        ("function (a) { var a = 5; return Math.max.apply(null, arguments); }", "5"),
+        ("function (a) { (() => a++)(); return (() => arguments[0])(); }", "10"),
+        ("function (a) { arguments[0] = 5; return a; }", "5"),
+        ("function (a) { [].unshift.call(arguments, 5); return [a, ...arguments]; }", "[5,5,9]"),
+        ("function (a, b) { b = 5; return [arguments.length, arguments[1] ?? 0]; }", "[1,0]"),
+        ("function (a) { 'use strict'; a = 5; return arguments[0]; }", "9"),
+        ("function (a, b = 1) { a = 5; return arguments[0]; }", "9"),
+    ] {
+        let module = format!("exports.run = {function};");
+        check_result(
+            deploy_with_module("run.cjs", &module, "{ run }", "run(9)").call("read", "{}"),
+            expected,
+            function,
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a CommonJS module runs in strict mode")]
 fn a_commonjs_module_without_use_strict_runs_in_sloppy_mode() {
-    let module = "exports.clamp = function (value) { value = Math.min(value, 5); return arguments[0]; };";
-    let result = deploy_with_module("clamp.cjs", module, "{ clamp }", "clamp(9)").call("read", "{}");
-    assert_eq!(format_result(result), "5", "known issue: a CommonJS module runs in strict mode");
+    let module = "exports.describe = function () { return (function () { return typeof this; })(); };";
+    let result = deploy_with_module("describe.cjs", module, "{ describe }", "describe()").call("read", "{}");
+    assert_eq!(
+        format_result(Ok(result.unwrap())),
+        r#""object""#,
+        "known issue: a CommonJS module runs in strict mode"
+    );
 }
 
 /// Deploys an application whose query `read` returns `value` of the package `library`, which has `files` and `manifest`.
@@ -144,32 +169,58 @@ fn a_node_module_may_be_required_in_a_branch_for_development() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a call through a module's namespace has no receiver")]
 fn a_function_called_through_a_module_namespace_gets_it_as_this() {
-    let module = "export const rate = 2; export function getRate() { return this?.rate ?? 0; }";
+    for (declaration, call) in [
+        ("export function getRate() { return this?.rate ?? 0; }", "fees.getRate()"),
+        ("export const getRate = function () { return (() => this?.rate ?? 0)(); };", "fees['getRate']()"),
+        ("function read() { return this?.rate ?? 0; } export { read as getRate };", "fees.getRate?.()"),
+        ("export default function () { return this?.rate ?? 0; }", "(fees.default)``"),
+        (
+            "export * as inner from './fees.js'; export function get() { return this?.rate ?? 0; }",
+            "fees.inner.get()",
+        ),
+        ("export function isPlain() { return this ? 0 : 2; }", "(0, fees.isPlain)()"),
+    ] {
+        let module = format!("export const rate = 2; {declaration}");
+        check_result(deploy_with_module("fees.js", &module, "* as fees", call).call("read", "{}"), "2", call);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a computed function gets no namespace")]
+fn a_computed_function_called_through_a_module_namespace_gets_it_as_this() {
+    let module =
+        "export const rate = 2; export const getRate = (() => function () { return this?.rate ?? 0; })();";
     let result = deploy_with_module("fees.js", module, "* as fees", "fees.getRate()").call("read", "{}");
-    assert_eq!(
-        format_result(result),
-        "2",
-        "known issue: a call through a module's namespace has no receiver"
-    );
+    assert_eq!(format_result(Ok(result.unwrap())), "2", "known issue: a computed function gets no namespace");
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unused declaration's conversion does not run")]
 fn an_unused_declaration_of_a_package_converts_its_operand() {
-    let index = "let count = 0; const key = { toString: () => String(++count) };
-        const unused = String(key); export const value = () => count;";
-    let result = deploy_with_package("{}", &[("index.js", index)]).call("read", "{}").unwrap();
-    assert_eq!(
-        format_result(Ok(result)),
-        "1",
-        "known issue: an unused declaration's conversion does not run"
-    );
+    for expression in [
+        "String(key)",
+        "String([key])",
+        "key < 1",
+        "1 == key",
+        "{ [key]: 1 }",
+        "class { [key]() {} }",
+        "Math.abs(key)",
+        "new Date(key)",
+        "parseInt(key)",
+        "(() => key > 1)()",
+        "new Set([String(key)])",
+        "`${key}`",
+        "-key",
+    ] {
+        let index = format!(
+            "let count = 0; const key = {{ toString: () => String(++count) }};
+            const unused = {expression}; export const value = () => count;"
+        );
+        check_result(deploy_with_package("{}", &[("index.js", &index)]).call("read", "{}"), "1", expression);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a re-exported CommonJS module does not run")]
 fn a_commonjs_module_runs_if_none_of_its_re_exported_names_is_used() {
     let index = "import state from './state.cjs'; export * from './plugin.cjs'; export const value = () => state.count;";
     let files = [
@@ -177,6 +228,5 @@ fn a_commonjs_module_runs_if_none_of_its_re_exported_names_is_used() {
         ("state.cjs", "exports.count = 0;"),
         ("plugin.cjs", "exports.position = ++require('./state.cjs').count;"),
     ];
-    let result = deploy_with_package("{}", &files).call("read", "{}").unwrap();
-    assert_eq!(format_result(Ok(result)), "1", "known issue: a re-exported CommonJS module does not run");
+    check_result(deploy_with_package("{}", &files).call("read", "{}"), "1", index);
 }
