@@ -46,6 +46,8 @@ pub enum Output {
     CreateWal,
     /// Call `Wal::adopt_files`, before any later write completes.
     AdoptWalFiles,
+    /// Call `set_fork_mark`. The log holds the same mark, so a failure needs only a warning.
+    SetForkMark(bool),
     /// Apply these consecutive entries, and call `handle_applied`. They may not be durable locally
     /// yet: commit no checkpoint past [`Status::durable_index`].
     Committed(Vec<CommittedEntry>),

@@ -171,8 +171,10 @@ pub(crate) fn boot_node(
     };
     let state = StoredState::decode(state.unwrap_or_default())?;
     let identity = state.as_ref().map(|state| state.identity.clone());
-    let is_forked = state.as_ref().is_some_and(|state| state.is_forked);
+    let is_forked = state.as_ref().is_some_and(|state| state.is_forked)
+        || matches!(&log, StoredLog::Damaged { salvaged, .. } if salvaged.has_fork_mark);
     let mut node = create_node(config, now);
+    node.context.outputs.extend(is_forked.then_some(Output::SetForkMark(true)));
     node.seal.replace_seal(now, state.as_ref().and_then(|state| state.seal.clone()));
 
     let is_checkpoint_unreadable = matches!(checkpoint, LocalCheckpoint::Unreadable);

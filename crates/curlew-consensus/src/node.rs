@@ -6,6 +6,7 @@ use std::time::Duration;
 use curlew_types::NodeName;
 use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
+use crate::api::Output;
 use crate::applier::{Activity, Applier, CheckpointNeed};
 use crate::candidacy::Candidacy;
 use crate::cluster_match::is_preferred_cluster;
@@ -171,6 +172,7 @@ impl Node {
     pub fn mark_forked(&mut self, index: u64) {
         let reason = format!("its log contradicts the leader's at index {index}");
         self.distrust_id(Damage { reason, is_forked: true, ..Damage::default() });
+        self.context.outputs.push_back(Output::SetForkMark(true));
     }
 
     pub fn stop_participating(&mut self) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use curlew_protocol::admin::ReadmitReport;
 use curlew_types::Epoch;
 
+use crate::api::Output;
 use crate::applier::{Activity, CheckpointNeed};
 use crate::cluster_match::explain_cluster_ambiguity;
 use crate::error::AdminError;
@@ -127,6 +128,7 @@ pub(crate) fn adopt_id(node: &mut Node, membership: &Membership) {
     tracing::info!(id, epoch = %Epoch(history.epoch), "joining under a new id");
     let (admitted_version, retired_epochs) = (membership.get_version(), membership.retired_epochs.clone());
     let identity = Identity { id, history, admitted_version, retired_epochs };
+    node.context.outputs.push_back(Output::SetForkMark(false));
     node.trust = Trust::new(Condition::Trusted, Some(identity), node.trust.get_boot_last_index());
     node.stop_participating();
     sealing::maintain_seal(node);

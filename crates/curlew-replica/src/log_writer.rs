@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_consensus::WriteId;
-use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance};
+use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance, set_fork_mark};
 use curlew_types::LogIndex;
 
 use crate::{
@@ -31,6 +31,8 @@ pub enum LogWriterInput {
     Create,
     /// Declares copied files to be this node's own.
     AdoptFiles,
+    /// Creates or removes the file that marks the log as forked.
+    SetForkMark(bool),
 }
 
 /// The state machine that owns the write-ahead log.
@@ -146,6 +148,11 @@ impl StateMachine for LogWriter {
                 (self.retry_at, self.renew_marker_at, self.end_segment_at) = (None, None, None);
             }
             LogWriterInput::AdoptFiles => self.must_adopt_files = true,
+            LogWriterInput::SetForkMark(is_set) => {
+                if let Err(error) = set_fork_mark(Arc::clone(&self.disk), is_set) {
+                    tracing::warn!(%error, is_set, "cannot change the file that marks the log as forked");
+                }
+            }
         }
     }
 

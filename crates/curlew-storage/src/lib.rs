@@ -29,5 +29,5 @@ pub use transfer::{
 };
 pub use wal::{
     DataSummary, LoadLimit, LogEntry, LogPosition, SalvagedLog, SegmentSpan, Wal, WalBatch, WalConfig,
-    WalContents, WalMaintenance, WalReader, WalRecovery,
+    WalContents, WalMaintenance, WalReader, WalRecovery, set_fork_mark,
 };

@@ -646,6 +646,7 @@ impl Cluster {
                 node.disk.set_capacity_bytes(None);
                 process.wal = Some(Wal::create(node.disk.to_shared(), WAL_CONFIG).unwrap());
             }
+            Output::SetForkMark(is_set) => drop(curlew_storage::set_fork_mark(node.disk.to_shared(), is_set)),
             Output::AdoptWalFiles => {
                 node.disk.set_capacity_bytes(None);
                 process.wal.as_mut().unwrap().adopt_files().unwrap();

@@ -221,9 +221,7 @@ fn recovery_asks_for_a_name_that_only_peers_or_an_uncommitted_entry_lists() {
     }
 }
 
-/// The mark is in the log. The node keeps its files for good, and serves only the cluster's state.
 #[test]
-#[should_panic(expected = "known issue: a forked node that can read no frame rejoins without a readmission")]
 fn fork_mark_survives_a_start_that_can_read_no_frame() {
     let (mut cluster, [_, forked, _]) = start_cluster();
     cluster.call(forked, |consensus, _| consensus.handle_skipped_batch(LogIndex(u64::MAX)));
@@ -231,9 +229,18 @@ fn fork_mark_survives_a_start_that_can_read_no_frame() {
     cluster.kill(forked);
     cluster.nodes[forked].disk.set_unreadable("", true);
     cluster.restart(forked);
-    let is_ready = cluster.run_until(seconds(5), |cluster| cluster.is_ready(forked));
-    assert!(!is_ready || has_permanent_files(&cluster, forked));
-    assert!(!is_ready, "known issue: a forked node that can read no frame rejoins without a readmission");
+    assert!(!cluster.run_until(seconds(5), |cluster| cluster.is_ready(forked)));
+    assert!(get_reason(&cluster, forked).contains("its log contradicts the cluster's"));
+
+    cluster.nodes[forked].disk.set_unreadable("", false);
+    cluster.restart(forked);
+    assert!(readmit_member(&mut cluster, forked, forked).unwrap().kept_prefix.is_some());
+    cluster.wait_until_converged();
+    // The readmission has removed the mark.
+    cluster.kill(forked);
+    cluster.nodes[forked].disk.delete_file("wal-marker");
+    cluster.restart(forked);
+    cluster.wait_until_converged();
 }
 
 /// The survivor's log and `--peers` equal those of a cluster that never added the member.

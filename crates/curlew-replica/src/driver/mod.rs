@@ -276,6 +276,7 @@ impl Driver {
             }
             ConsensusOutput::CreateWal => Output::LogWriter(LogWriterInput::Create),
             ConsensusOutput::AdoptWalFiles => Output::LogWriter(LogWriterInput::AdoptFiles),
+            ConsensusOutput::SetForkMark(is_set) => Output::LogWriter(LogWriterInput::SetForkMark(is_set)),
             ConsensusOutput::Committed(entries) => {
                 for entry in &entries {
                     let data_bytes = if let EntryPayload::Data(data) = &entry.payload {

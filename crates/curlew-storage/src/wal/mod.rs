@@ -5,6 +5,7 @@
 
 mod batch;
 mod config;
+mod fork_mark;
 mod maintenance;
 mod marker;
 mod reader;
@@ -21,6 +22,7 @@ use curlew_types::LogIndex;
 
 pub use self::batch::{DataSummary, LogEntry, LogPosition, WalBatch, WalContents};
 pub use self::config::{LoadLimit, WalConfig};
+pub use self::fork_mark::set_fork_mark;
 use self::maintenance::SharedLog;
 pub use self::maintenance::WalMaintenance;
 use self::marker::Marker;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use curlew_types::LogIndex;
 
 use super::batch::{LogEntry, LogPosition, WalBatch, WalContents};
+use super::fork_mark::has_fork_mark;
 use super::marker::Marker;
 use super::segment::{FIRST_FRAME_OFFSET, SegmentHeader};
 use crate::directory::Directory;
@@ -29,6 +30,8 @@ pub struct SalvagedLog {
     pub last_nonempty: LogPosition,
     /// Whether the device failed to read a segment after the last readable frame.
     pub is_end_unreadable: bool,
+    /// See [`crate::set_fork_mark`].
+    pub has_fork_mark: bool,
 }
 
 impl SalvagedLog {
@@ -51,7 +54,7 @@ impl SalvagedLog {
                 Err(error) => return Err(error),
             }
         }
-        Ok(scan.log)
+        Ok(Self { has_fork_mark: has_fork_mark(&directory)?, ..scan.log })
     }
 
     /// Returns the run that holds the entry at `index`, or starts right after it.
