@@ -51,7 +51,7 @@ struct Operation {
 
 pub(crate) enum Request {
     Initialize,
-    Recover(Recovery),
+    Recover(Box<Recovery>),
     Readmit(NodeName),
     Change(MemberChange),
     Transfer(NodeName),

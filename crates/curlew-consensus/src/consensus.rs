@@ -489,7 +489,7 @@ impl Consensus {
         from: Option<NodeName>,
         skip_damaged: bool,
     ) {
-        self.start_operation(now, id, Request::Recover(Recovery::new(lost, from, skip_damaged)));
+        self.start_operation(now, id, Request::Recover(Box::new(Recovery::new(lost, from, skip_damaged))));
     }
 
     fn start_operation(&mut self, now: Duration, id: u64, request: Request) {
