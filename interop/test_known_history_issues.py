@@ -1,7 +1,6 @@
 """Open bugs of serial keys after a restore, of the log's readers and retention, and of data that 0.3.0 stored."""
 
 import json
-import signal
 import tarfile
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -13,8 +12,6 @@ from cluster import DIRECTORY, Cluster, run_nodes, wait_until
 from known_issues import (
     check_known_issue,
     mark_known_issue,
-    poll_condition,
-    run_faulty_ledger,
     wait_for_nodes,
 )
 from test_archive import parse_lines
@@ -22,21 +19,6 @@ from test_archive import parse_lines
 
 def add_note(cluster: Cluster) -> str:
     return cluster.run_command("call", "addNote", '{"text": ""}').strip()
-
-
-@mark_known_issue
-def test_a_record_expires_although_its_node_restarts_often(tmp_path: Path) -> None:
-    with run_faulty_ledger(tmp_path, 1, "--log-retention-time=1h") as (ledger, faults), faults.preload_library():
-        cluster, seq = ledger.cluster, ledger.put_item()
-        for hour_count in (2, 4, 6):
-            cluster.stop_node(0, signal.SIGTERM)
-            faults.set_fault("wall_offset_s", hour_count * 3600)
-            cluster.start_node(0)
-            wait_for_nodes(cluster)
-            add_note(cluster)
-        has_expired = poll_condition(lambda: "log_compacted" in cluster.try_command("log", f"--from={seq}").stderr, 4)
-        assert has_expired or parse_lines(cluster.run_command("log", f"--from={seq}"))[0]["seq"] == seq
-    check_known_issue(has_expired, f"seq {seq} is readable after 6 h, with --log-retention-time=1h")
 
 
 @pytest.fixture

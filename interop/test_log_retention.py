@@ -7,6 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from cluster import create_session, run_cluster, wait_until
+from known_issues import poll_condition, run_faulty_ledger, wait_for_nodes
 from test_archive import Ledger, create_cluster, parse_lines, run_offline
 
 
@@ -72,3 +73,16 @@ def test_a_deleted_value_leaves_the_disks_of_an_idle_cluster_after_the_retention
         assert ledger.put_item() > last_seq
         wait_until(lambda: all(map(cluster.is_ready, range(3))), "all nodes are ready")
         assert len(parse_lines(cluster.run_command("export", "items"))) == len(ledger.compute_items(max(ledger.calls)))
+
+
+def test_a_record_expires_although_its_node_restarts_often(tmp_path: Path) -> None:
+    # A node first checks its log after a sixteenth of the retention time. The last note outlasts the wait.
+    with run_faulty_ledger(tmp_path, 1, "--log-retention-time=160s") as (ledger, faults), faults.preload_library():
+        cluster, seq = ledger.cluster, ledger.put_item()
+        for hour_count in (2, 4, 6):
+            cluster.stop_node(0, signal.SIGTERM)
+            faults.set_fault("wall_offset_s", hour_count * 3600)
+            cluster.start_node(0)
+            wait_for_nodes(cluster)
+            cluster.run_command("call", "addNote", '{"text": ""}')
+        assert poll_condition(lambda: "log_compacted" in cluster.try_command("log", f"--from={seq}").stderr, 90)

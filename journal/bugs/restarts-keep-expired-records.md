@@ -1,10 +1,15 @@
-# Frequent restarts keep expired records
+# Frequent restarts kept expired records
 
-**Found by** an independent model tester of the disks. **It is open,** and no fix has been tried.
+**Found by** an independent model tester of the disks. A node that restarted every 2 s still showed a record after three times its `--log-retention-time` of 32 s.
 
-A node that restarted every 2 s still showed a record after three times its `--log-retention-time` of 32 s. A segment expires as a whole, and the
-timer that ends the active one after an eighth of that time starts again with each process.
+**Cause.** A segment expires as a whole, and the timer that ends the active one after an eighth of that time started again with each process.
 
-Ending the segment at each start was rejected, because every segment is allocated in full. The retention should end it by its first record's time.
+**The fix.** A start reads the time of the active segment's first record, and the timer continues from it. A segment that is already too old ends before the first
+write, because a new record would keep the old ones for another retention time. Ending the segment at each start was rejected, because every segment is allocated in full.
 
-`a_segment_ends_within_the_retention_time_despite_restarts` in `curlew-replica` is expected to fail.
+**Cost.** One read of the log at each start. A wrong clock moves the end of that one segment.
+
+**Unchanged.** A node removes nothing until it has served for a sixteenth of the retention time, and at most a minute. That protects [the records of lost members](sealed-node-expires-log.md).
+
+**Tests.** `a_segment_ends_within_the_retention_time_despite_restarts` and `a_segment_that_has_aged_while_its_node_was_down_gets_no_further_record` in `curlew-replica`, and
+`test_a_record_expires_although_its_node_restarts_often`. That one waited 4 s with a retention of an hour, which is less than that first minute. It now has 160 s, and waits for less than those.

@@ -7,6 +7,7 @@ use curlew_consensus::WriteId;
 use curlew_storage::{Disk, StorageError, Wal, WalBatch, WalConfig, WalMaintenance, set_fork_mark};
 use curlew_types::LogIndex;
 
+use crate::committed_log::BatchReader;
 use crate::{
     CommittedLogInput, DriverInput, Measurement, Now, Outbox, Output, ReplicaConfig, Stage, StateMachine,
 };
@@ -55,6 +56,8 @@ pub struct LogWriter {
     segment_time: Duration,
     /// Set by a write, so a log that consensus does not trust never changes.
     end_segment_at: Option<Duration>,
+    /// The time of the first record that an earlier process wrote to the active segment, until the first write.
+    inherited_segment_ms: Option<u64>,
     /// The last [`LogWriterInput::Compact`], which may cover the active segment.
     compacted_index: LogIndex,
 }
@@ -70,6 +73,10 @@ impl LogWriter {
         if let Some(wal) = &wal {
             outbox.push(Output::CommittedLog(CommittedLogInput::Open(wal.create_reader())));
         }
+        // Without a readable time, the segment counts as new.
+        let read_time_ms =
+            |wal: &Wal| BatchReader::new(wal.create_reader()).read_active_segment_time_ms().ok()?;
+        let inherited_segment_ms = wal.as_ref().and_then(read_time_ms);
         let (batches, last_unsynced_id) = (Vec::new(), None);
         Self {
             disk,
@@ -85,11 +92,16 @@ impl LogWriter {
             segment_time: (config.log_retention_time / SEGMENTS_PER_RETENTION_TIME)
                 .clamp(MIN_SEGMENT_TIME, MAX_SEGMENT_TIME),
             end_segment_at: None,
+            inherited_segment_ms,
             compacted_index: LogIndex(0),
         }
     }
 
-    fn write_pending(&mut self, now: Duration, outbox: &mut Outbox) -> Result<(), StorageError> {
+    fn write_pending(
+        &mut self,
+        Now { monotonic: now, wall_ms }: Now,
+        outbox: &mut Outbox,
+    ) -> Result<(), StorageError> {
         if self.must_create {
             let wal = self.wal.insert(Wal::create(Arc::clone(&self.disk), self.config)?);
             outbox.push(Output::CommittedLog(CommittedLogInput::Open(wal.create_reader())));
@@ -99,6 +111,17 @@ impl LogWriter {
             assert!(self.batches.is_empty(), "a log must be created before the first write");
             return Ok(());
         };
+        // A wrong clock only moves the end of one segment.
+        if let Some(time_ms) = self.inherited_segment_ms.take_if(|_| self.last_unsynced_id.is_some()) {
+            match self.segment_time.checked_sub(Duration::from_millis(wall_ms.saturating_sub(time_ms))) {
+                Some(remaining_time) => self.end_segment_at = Some(now + remaining_time),
+                // A new record in the segment would keep the old ones for another retention time.
+                None => {
+                    wal.end_segment();
+                    wal.sync()?;
+                }
+            }
+        }
         self.batches.drain(..).for_each(|batch| wal.append(&batch));
         let sync_count = self.last_unsynced_id.map(|_| wal.sync()).transpose()?;
         // Consensus takes the completion of a later write as proof of the adoption.
@@ -143,6 +166,7 @@ impl StateMachine for LogWriter {
             }
             LogWriterInput::Create => {
                 self.batches.clear();
+                self.inherited_segment_ms = None;
                 (self.wal, self.must_create, self.must_adopt_files) = (None, true, false);
                 (self.last_unsynced_id, self.compacted_index) = (None, LogIndex(0));
                 (self.retry_at, self.renew_marker_at, self.end_segment_at) = (None, None, None);
@@ -161,7 +185,7 @@ impl StateMachine for LogWriter {
             return self.retry_at;
         }
         let read_error_deadline = self.read_error_deadline.take();
-        match (self.write_pending(now.monotonic, outbox), self.retry_at.take()) {
+        match (self.write_pending(now, outbox), self.retry_at.take()) {
             (Ok(()), None) => {}
             (Ok(()), Some(_)) if read_error_deadline.is_some() => tracing::info!("the log is readable again"),
             (Err(StorageError::Damaged(damage)), _)
@@ -237,6 +261,7 @@ impl StateMachine for LogMaintainer {
 
 #[cfg(test)]
 mod tests {
+    use curlew_state::{Batch, BatchId, Overlay, State};
     use curlew_storage::{LogEntry, MemoryDisk, WalRecovery};
     use curlew_types::Term;
 
@@ -267,10 +292,18 @@ mod tests {
         assert_eq!(run_step(config.log_retention_time * 2, Some(2)), (true, true));
     }
 
-    /// A segment expires only as a whole, and the timer that ends it starts again with each process.
     #[test]
-    #[should_panic(expected = "known issue: frequent restarts keep a segment active past the retention time")]
     fn a_segment_ends_within_the_retention_time_despite_restarts() {
+        assert_eq!(find_first_segment_end(Duration::ZERO), LogIndex(2));
+    }
+
+    #[test]
+    fn a_segment_that_has_aged_while_its_node_was_down_gets_no_further_record() {
+        assert_eq!(find_first_segment_end(MAX_SEGMENT_TIME), LogIndex(1));
+    }
+
+    /// Writes one entry in each of many processes, each of which runs for half a segment time and follows `downtime`.
+    fn find_first_segment_end(downtime: Duration) -> LogIndex {
         const START_COUNT: u32 = 2 * SEGMENTS_PER_RETENTION_TIME;
         let (disk, mut outbox) = (MemoryDisk::new(0), Outbox::new("n1".into()));
         let config = ReplicaConfig::new("n1".into(), Default::default(), [0; 32]);
@@ -278,10 +311,16 @@ mod tests {
         let mut wal = Wal::create(disk.to_shared(), config.wal).unwrap();
         for index in 1..=START_COUNT {
             let mut writer = LogWriter::new(disk.to_shared(), &config, Some(wal), &mut outbox);
-            let create_time =
-                |monotonic| Now { monotonic, wall_ms: (uptime * index + monotonic).as_millis() as u64 };
-            let entry =
-                LogEntry { index: LogIndex(index.into()), term: Term(1), kind: 0, data: "data".into() };
+            let create_time = |monotonic| Now {
+                monotonic,
+                wall_ms: ((uptime + downtime) * index + monotonic).as_millis() as u64,
+            };
+            let mut overlay = Overlay::new(State::new().publish());
+            overlay.commit_time(create_time(Duration::ZERO).wall_ms);
+            let data = Batch::compress(
+                overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap().bytes.into(),
+            );
+            let entry = LogEntry { index: LogIndex(index.into()), term: Term(1), kind: 0, data };
             let batch = WalBatch { entries: vec![entry], ..WalBatch::default() };
             let input = LogWriterInput::Write(WriteId(index.into()), batch);
             writer.handle_input(create_time(Duration::ZERO), input, &mut outbox);
@@ -294,9 +333,6 @@ mod tests {
             };
             wal = reopened;
         }
-        assert!(
-            wal.create_reader().list_segments()[0].last_index < LogIndex(START_COUNT.into()),
-            "known issue: frequent restarts keep a segment active past the retention time"
-        );
+        wal.create_reader().list_segments()[0].last_index
     }
 }

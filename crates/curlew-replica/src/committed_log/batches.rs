@@ -112,7 +112,23 @@ impl BatchReader {
 
     /// Returns the time of the last record in `segment`, if it has one.
     pub fn read_last_time_ms(&mut self, segment: &SegmentSpan) -> Result<Option<u64>, StorageError> {
-        for index in (segment.first_index.0..=segment.last_index.0).rev() {
+        self.read_batch_time_ms((segment.first_index.0..=segment.last_index.0).rev())
+    }
+
+    /// Returns the time of the first batch in the active segment, if it has one.
+    pub fn read_active_segment_time_ms(&mut self) -> Result<Option<u64>, StorageError> {
+        let segment = self.wal.list_segments().pop().filter(|segment| !segment.is_retired());
+        self.read_batch_time_ms(
+            segment.into_iter().flat_map(|segment| segment.first_index.0..=segment.last_index.0),
+        )
+    }
+
+    /// Returns the time of the last record of the first batch among the entries `indexes`.
+    fn read_batch_time_ms(
+        &mut self,
+        indexes: impl Iterator<Item = u64>,
+    ) -> Result<Option<u64>, StorageError> {
+        for index in indexes {
             if let Some(data) = self.wal.read_entries(LogIndex(index), 0)?.first().and_then(get_proposal) {
                 let bytes = Batch::decompress(data).ok();
                 return Ok(bytes.and_then(|bytes| Some(Batch::decode(&bytes).ok()?.records.last()?.time_ms)));
