@@ -16,3 +16,13 @@ read and write, once a second, on another tab's `storage` event, and when it is 
 **Cost.** One `getItem` a second for each key.
 
 **Tests.** In `test/cluster/browser-storage.test.ts`: "a key that the application removes from localStorage is empty", for the same and the next page, and the expected failure for a page without the library.
+
+## The rest: a page that has not opened the key
+
+Since no rule can separate the two histories, `ClientStore.open` now refuses `localStorage`, so that no program can believe that `clear()` signs out.
+That removed the marker, its polling and the tests of both. `indexedDB` selects the same data and imports the same old values, and `ClientStore.remove`
+still accepts `localStorage`, because a sign-out must not fail.
+
+**Cost.** A program that passes `localStorage` must change that word, and sign out with `ClientStore.remove`.
+
+**Test.** "no state is saved through localStorage, whose clear() would not remove it".

@@ -106,7 +106,7 @@ async def create_hosts(cluster: Cluster, library: Path, seed: int) -> list[Host]
             urls = [cluster.get_url(name) for name in ENDPOINTS]
             configuration = {"urls": urls, "token": await cluster.create_token(key)}
             if kind.endswith("tabs"):
-                configuration["storage"] = "indexedDB" if seed % 2 else "localStorage"
+                configuration["storage"] = "indexedDB"
                 page_url = f"http://{cluster.host if record.has_slot_locks else INSECURE_HOST}:{PAGE_PORT}/page.html"
                 hosts.append(BrowserHost(record, configuration, directory, seed, page_url, cluster.http))
             else:

@@ -4,9 +4,9 @@
 //   [key, generation, "mutation", slot id, request id]   an item of `Slot.mutations`
 //   key                                                  the value of an older library, or `MARKER` once it is imported
 //
-// A key has at most one generation, which is random. It lets a page delete, without a read, exactly what it has seen.
+// A key has at most one generation, which is random.
 
-import { createSessionId, host, Timer } from "./platform.ts";
+import { createSessionId, host } from "./platform.ts";
 import { acquireLock, getWebLocks, type ReleaseLock } from "./store-locks.ts";
 import { formatSlots, parseSlots } from "./store-text.ts";
 import type { Slot, SlotHeader, SlotStore, SlotWrite } from "./stored-value.ts";
@@ -16,16 +16,11 @@ const DATABASE_NAME = "curlew";
 const STORE_NAME = "values";
 /** Older libraries refuse this value, so a tab that still runs one cannot save or first send a mutation. */
 const MARKER = formatSlots([]);
-/** A page gets no event for its own change of `localStorage`. */
-const MARKER_POLL_MS = 1_000;
 
 type Prefix = [key: string, generation: string];
 type Action<Result> = (records: IDBObjectStore, prefix: Prefix) => Promise<Result>;
 
 let database: Promise<IDBDatabase> | undefined;
-/** The prefix of each key whose marker this page has seen. A marker that is absent later was not lost in a crash. */
-const markedPrefixes = new Map<string, Prefix>();
-const markerTimer = new Timer();
 
 /** Returns `undefined` in a worker, and if access is denied. */
 export function getLocalStorage(): typeof host.localStorage {
@@ -84,21 +79,6 @@ async function runTransaction<Result>(isWrite: boolean, action: (records: IDBObj
   }
 }
 
-/** Deletes the slots of `key` if the application has removed its marker from `localStorage`. */
-async function deleteIfUnmarked(key: string): Promise<void> {
-  const prefix = markedPrefixes.get(key);
-  if (prefix === undefined || getLocalStorage()?.getItem(key) !== null) return;
-  await runTransaction(true, (records) => records.delete(createPrefixRange(...prefix)));
-  if (markedPrefixes.get(key) === prefix) markedPrefixes.delete(key);
-}
-
-function pollMarkers(): void {
-  // The next poll or transaction repeats a deletion that fails.
-  for (const key of markedPrefixes.keys()) deleteIfUnmarked(key).catch(() => {});
-  markerTimer.start(MARKER_POLL_MS, pollMarkers);
-  for (const type of ["storage", "pagehide", "visibilitychange"]) host.addEventListener?.(type, pollMarkers);
-}
-
 function putSlot(records: IDBObjectStore, prefix: Prefix, header: SlotHeader, rows: SlotWrite["changes"]) {
   records.put(header, [...prefix, "header", header.id]);
   for (const row of rows) {
@@ -116,11 +96,7 @@ export class IndexedDbStore implements SlotStore {
   readonly hasSharedLocks = getWebLocks() !== undefined;
   readonly hasTransactions = true;
 
-  /** With `hasMarker`, `key` has a marker in `localStorage`, whose removal deletes the slots. */
-  constructor(
-    private readonly key: string,
-    private readonly hasMarker: boolean,
-  ) {}
+  constructor(private readonly key: string) {}
 
   lockSlot(id: string): Promise<ReleaseLock | undefined> {
     return acquireLock(indexedDB, `curlew slot ${id} ${this.key}`);
@@ -149,8 +125,6 @@ export class IndexedDbStore implements SlotStore {
 
   commitWrite(write: SlotWrite): Promise<boolean> {
     return this.accessRecords(true, async (records, prefix) => {
-      if (this.hasMarker && !markedPrefixes.has(this.key)) getLocalStorage()?.setItem(this.key, MARKER);
-      this.watchMarker(prefix);
       for (const { id, revision } of listExpectedRevisions(write)) {
         const header = await waitForResult<SlotHeader | undefined>(records.get([...prefix, "header", id]));
         if ((header?.revision ?? 0) !== revision) return false;
@@ -185,18 +159,10 @@ export class IndexedDbStore implements SlotStore {
     if (getLocalStorage()?.getItem(this.key)) getLocalStorage()?.setItem(this.key, MARKER);
   }
 
-  private watchMarker(prefix: Prefix): void {
-    if (!this.hasMarker || !getLocalStorage()?.getItem(this.key)) return;
-    markedPrefixes.set(this.key, prefix);
-    if (!markerTimer.isRunning) pollMarkers();
-  }
-
   private async accessRecords<Result>(isWrite: boolean, action: Action<Result>): Promise<Result> {
-    await deleteIfUnmarked(this.key);
     return runTransaction(isWrite, async (records) => {
       const keys = await waitForResult(records.getAllKeys(createPrefixRange(this.key), 1));
       const prefix: Prefix = [this.key, (keys as Prefix[])[0]?.[1] ?? createSessionId()];
-      this.watchMarker(prefix);
       return action(records, prefix);
     });
   }

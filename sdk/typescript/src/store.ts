@@ -13,6 +13,11 @@ import { readSavedSubject } from "./subject.ts";
 /** `indexedDB`, a key-value storage, or in Node a `FileStorage`. */
 export type ClientStorage = { open(name: string): unknown } | KeyValueStorage | { directory: string };
 
+/** A browser crash can lose its last writes, so the data that was saved through it is in IndexedDB. */
+function isLocalStorage(storage: ClientStorage): boolean {
+  return host.indexedDB !== undefined && storage !== undefined && storage === getLocalStorage();
+}
+
 /** What earlier clients saved under one key, and where one new client saves. */
 export class ClientStore<AppState = unknown> {
   protected constructor(
@@ -22,6 +27,10 @@ export class ClientStore<AppState = unknown> {
 
   /** Use a different `key` for each user. It takes no lock and no mutation. Rejects if `storage` cannot be read. */
   static async open<AppState = unknown>(storage: ClientStorage, key: string): Promise<ClientStore<AppState>> {
+    if (isLocalStorage(storage))
+      throw new TypeError(
+        "storage is localStorage, whose clear() would not delete the saved state: pass indexedDB, which has the same data, and sign out with ClientStore.remove",
+      );
     const slotStore = this.createSlotStore(storage, key);
     await waitForClosingSlots(key);
     const slots = (await slotStore.readSlots()).sort((left, right) => left.savedMs - right.savedMs);
@@ -47,10 +56,10 @@ export class ClientStore<AppState = unknown> {
     key: string,
     runWrite = runExclusively,
   ): SlotStore {
-    if (host.indexedDB && storage === host.indexedDB) return new IndexedDbStore(key, false);
+    if (isLocalStorage(storage) || (host.indexedDB && storage === host.indexedDB))
+      return new IndexedDbStore(key);
     if (!("getItem" in Object(storage) && "setItem" in storage))
       throw new TypeError("storage must be indexedDB, a FileStorage, or an object with getItem and setItem");
-    if (host.indexedDB && storage === getLocalStorage()) return new IndexedDbStore(key, true);
     return new KeyValueStore(storage, key, runWrite);
   }
 

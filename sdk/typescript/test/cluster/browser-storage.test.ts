@@ -8,23 +8,16 @@ import type { BrowserContext, Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import { createSessionId } from "../../src/platform.ts";
 import { readFixture } from "../fixtures/read-fixture.ts";
-import { expectKnownIssue } from "../known-issue.ts";
 import { launchBrowser, launchProfile } from "./browser.ts";
 import { serveClientPage } from "./client-page.ts";
 import { createRange, WAIT_OPTIONS } from "./local-cluster.ts";
 import { ledgerCluster, listValues } from "./persistence-cluster.ts";
 
 /** Opens `pageUrl`, and gives it the globals `store` and `append`, and a `client` whose ledger and storage key is `key`. */
-async function startClient(
-  page: Page,
-  pageUrl: string,
-  key: string,
-  isOnline: boolean,
-  storage = "localStorage",
-): Promise<void> {
+async function startClient(page: Page, pageUrl: string, key: string, isOnline: boolean): Promise<void> {
   await page.goto(pageUrl);
   await page.evaluate(`(async () => {
-    window.store = await curlew.ClientStore.open(${storage}, "${key}");
+    window.store = await curlew.ClientStore.open(indexedDB, "${key}");
     Object.assign(window, { restoredCount: 0, errors: [], isOnline: ${isOnline} });
     const persistence = { store, captureState: () => window.appState, onRestoredMutation: () => restoredCount++ };
     function WebSocket(url) {
@@ -156,11 +149,11 @@ async function openTabs(hasWebLocks = true): Promise<[Page, Page, Page]> {
 test("a frozen tab keeps its slot", async () => {
   const pageUrl = await serveClientPage();
   const [owner, other] = await openTabs();
-  await startClient(owner, pageUrl, "frozen", false, "indexedDB");
+  await startClient(owner, pageUrl, "frozen", false);
   const dialogOpening = owner.waitForEvent("dialog");
   const outcome = owner.evaluate("client.saveState().then(() => (alert(), (isOnline = true))), append(0)");
   const dialog = await dialogOpening;
-  await startClient(other, pageUrl, "frozen", true, "indexedDB");
+  await startClient(other, pageUrl, "frozen", true);
   await other.evaluate("append(1)");
   await sleep(2_500);
   expect(await listValues("frozen")).toEqual([1]);
@@ -172,14 +165,14 @@ test("a frozen tab keeps its slot", async () => {
 test("a duplicated tab gets a slot of its own", async () => {
   const pageUrl = await serveClientPage();
   const [original] = await openTabs();
-  await startClient(original, pageUrl, "duplicated", false, "indexedDB");
+  await startClient(original, pageUrl, "duplicated", false);
   await original.evaluate("window.outcome = append(0), client.saveState()");
   // As a duplicate does, this tab gets a copy of `sessionStorage`.
   const [duplicate] = await Promise.all([
     original.waitForEvent("popup"),
     original.evaluate("void open(location)"),
   ]);
-  await startClient(duplicate, pageUrl, "duplicated", true, "indexedDB");
+  await startClient(duplicate, pageUrl, "duplicated", true);
   await duplicate.evaluate("append(1)");
   expect(await original.evaluate("isOnline = true, outcome")).toBe(0);
   expect(await duplicate.evaluate("restoredCount")).toBe(0);
@@ -190,10 +183,10 @@ test("one of two tabs that start at once adopts a slot", async () => {
   const pageUrl = await serveClientPage();
   const [owner, ...adopters] = await openTabs();
   for (const key of createRange(0, 5).map((round) => `adopters${round}`)) {
-    await startClient(owner, pageUrl, key, false, "indexedDB");
+    await startClient(owner, pageUrl, key, false);
     await owner.evaluate("append(0), append(1), client.saveState()");
     await owner.goto("about:blank");
-    await Promise.all(adopters.map((tab) => startClient(tab, pageUrl, key, true, "indexedDB")));
+    await Promise.all(adopters.map((tab) => startClient(tab, pageUrl, key, true)));
     const listCounts = async () =>
       (await Promise.all(adopters.map((tab) => tab.evaluate("restoredCount")))).sort();
     await Promise.all(adopters.map((tab) => tab.evaluate("append(-1).catch(() => {})")));
@@ -207,10 +200,10 @@ test("a page that returns after its slot was adopted sends only its later mutati
   const [page, other] = await openTabs();
   const dispatchEvent = (type: string) =>
     page.evaluate(`dispatchEvent(new PageTransitionEvent("${type}", { persisted: true }))`);
-  await startClient(page, pageUrl, "returned", false, "indexedDB");
+  await startClient(page, pageUrl, "returned", false);
   await page.evaluate("window.outcome = append(0).catch((error) => error.outcome), client.saveState()");
   await dispatchEvent("pagehide");
-  await startClient(other, pageUrl, "returned", true, "indexedDB");
+  await startClient(other, pageUrl, "returned", true);
   await other.evaluate("append(1)");
   await dispatchEvent("pageshow");
   expect(await page.evaluate("isOnline = true, Promise.all([outcome, append(2)])")).toEqual(["unknown", 2]);
@@ -229,15 +222,15 @@ test.for([
   const [page, adopter] = await openTabs();
   const dispatchEvent = (type: string) =>
     page.evaluate(`dispatchEvent(new PageTransitionEvent("${type}", { persisted: true }))`);
-  await startClient(page, pageUrl, key, false, "indexedDB");
+  await startClient(page, pageUrl, key, false);
   await page.evaluate("append(0).catch(() => {}), client.saveState()");
   await dispatchEvent("pagehide");
-  await startClient(adopter, pageUrl, key, false, "indexedDB");
+  await startClient(adopter, pageUrl, key, false);
   await adopter.evaluate("client.saveState()");
   if (navigation === "returns") await dispatchEvent("pageshow");
-  else await startClient(page, pageUrl, key, true, "indexedDB");
+  else await startClient(page, pageUrl, key, true);
   await page.evaluate("isOnline = true, append(1), client.saveState().catch(() => client.saveState())");
-  if (navigation === "reloads twice") await startClient(page, pageUrl, key, true, "indexedDB");
+  if (navigation === "reloads twice") await startClient(page, pageUrl, key, true);
   const outcome = page.evaluate("append(2)");
   await sleep(1_000);
   if (adopterState === "continues") await adopter.evaluate("isOnline = true");
@@ -302,9 +295,14 @@ test("a tab without Web Locks learns of an adoption although the key was removed
   );
   const dialog = await dialogOpening;
   await startClient(newTab, pageUrl, "cleared", true);
-  await newTab.evaluate(
-    "append(1).then(() => (client.close(), client.saveState())).then(() => localStorage.clear())",
-  );
+  await newTab.evaluate("append(1).then(() => (client.close(), client.saveState()))");
+  await newTab.evaluate(`new Promise((resolve) => {
+    indexedDB.open("curlew").onsuccess = ({ target }) => {
+      const transaction = target.result.transaction("values", "readwrite");
+      transaction.objectStore("values").clear();
+      transaction.oncomplete = () => resolve();
+    };
+  })`);
   await startClient(newTab, pageUrl, "cleared", true);
   await newTab.evaluate("append(2)");
   await dialog.dismiss();
@@ -317,7 +315,7 @@ test("a page over its quota sends no unsaved mutation, and continues once its st
   const pageUrl = await serveClientPage();
   const session = await page.context().newCDPSession(page);
   await session.send("Storage.overrideQuotaForOrigin", { origin: pageUrl, quotaSize: 1_000_000 });
-  await startClient(page, pageUrl, "quota", true, "indexedDB");
+  await startClient(page, pageUrl, "quota", true);
   await page.evaluate("append(0)");
   const save =
     "appState = 'x'.repeat(5e6), outcome = append(1), client.saveState().catch((error) => error.name)";
@@ -328,62 +326,46 @@ test("a page over its quota sends no unsaved mutation, and continues once its st
 });
 
 test.for([
-  ["only localStorage", "localStorage", "46df65c-version-2", undefined, [1, 2, 3]],
-  ["a newer IndexedDB", "localStorage", "46df65c-version-1", "46df65c-version-2", [1, 2, 3]],
-  ["only IndexedDB", "indexedDB", undefined, "46df65c-version-2", [1, 2, 3]],
-  ["a newer localStorage", "indexedDB", "46df65c-version-2", "46df65c-version-1", [1, 2, 3]],
-  ["the first library", "indexedDB", "4f74857", undefined, [1]],
-] as const)(
-  "the value of %s is imported once through %s",
-  async ([key, storage, localName, durableName, values]) => {
-    const [page] = await openTabs();
-    const pageUrl = await serveClientPage();
-    // Each case needs its own ledger and sessions. The value 0 was sent in another epoch, so it is not sent again.
-    const sessionPrefix = createSessionId().slice(-8);
-    const quoteFixture = (name: string) =>
-      JSON.stringify(
-        readFixture(`saved-state-${name}.txt`)
-          .replaceAll("imported", key)
-          // The fixtures have the cursors of a scripted node. A real cursor starts with its epoch.
-          .replaceAll('"scursor-', '"se1-')
-          .replace(/(?<="session":"s).{8}/g, sessionPrefix),
-      );
-    const writeLocalValue = () =>
-      localName && page.evaluate(`localStorage["${key}"] = ${quoteFixture(localName)}`);
-    await page.goto(pageUrl);
-    await writeLocalValue();
-    if (durableName)
-      await page.evaluate(`new Promise((resolve) => {
+  ["only localStorage", "46df65c-version-2", undefined, [1, 2, 3]],
+  ["a newer IndexedDB", "46df65c-version-1", "46df65c-version-2", [1, 2, 3]],
+  ["only IndexedDB", undefined, "46df65c-version-2", [1, 2, 3]],
+  ["a newer localStorage", "46df65c-version-2", "46df65c-version-1", [1, 2, 3]],
+  ["the first library", "4f74857", undefined, [1]],
+] as const)("the value of %s is imported once", async ([key, localName, durableName, values]) => {
+  const [page] = await openTabs();
+  const pageUrl = await serveClientPage();
+  // Each case needs its own ledger and sessions. The value 0 was sent in another epoch, so it is not sent again.
+  const sessionPrefix = createSessionId().slice(-8);
+  const quoteFixture = (name: string) =>
+    JSON.stringify(
+      readFixture(`saved-state-${name}.txt`)
+        .replaceAll("imported", key)
+        // The fixtures have the cursors of a scripted node. A real cursor starts with its epoch.
+        .replaceAll('"scursor-', '"se1-')
+        .replace(/(?<="session":"s).{8}/g, sessionPrefix),
+    );
+  const writeLocalValue = () =>
+    localName && page.evaluate(`localStorage["${key}"] = ${quoteFixture(localName)}`);
+  await page.goto(pageUrl);
+  await writeLocalValue();
+  if (durableName)
+    await page.evaluate(`new Promise((resolve) => {
       const request = indexedDB.open("curlew");
       request.onupgradeneeded = () => request.result.createObjectStore("values").put(${quoteFixture(durableName)}, "${key}");
       request.onsuccess = () => resolve();
     })`);
-    await startClient(page, pageUrl, key, true, storage);
-    expect(await page.evaluate("store.appState.total")).toBe(2n ** 60n);
-    await page.evaluate("append(8).then(() => client.saveState())");
-    expect(await page.evaluate(`String(localStorage["${key}"])`)).not.toContain("append");
-    // A crash can return `localStorage` to an earlier value.
-    await writeLocalValue();
-    await startClient(page, pageUrl, key, true, storage);
-    expect(await page.evaluate("append(9).then(() => restoredCount)")).toBe(0);
-    expect(await listValues(key)).toEqual([...values, 8, 9]);
-  },
-);
+  await startClient(page, pageUrl, key, true);
+  expect(await page.evaluate("store.appState.total")).toBe(2n ** 60n);
+  await page.evaluate("append(8).then(() => client.saveState())");
+  expect(await page.evaluate(`String(localStorage["${key}"])`)).not.toContain("append");
+  // A crash can return `localStorage` to an earlier value.
+  await writeLocalValue();
+  await startClient(page, pageUrl, key, true);
+  expect(await page.evaluate("append(9).then(() => restoredCount)")).toBe(0);
+  expect(await listValues(key)).toEqual([...values, 8, 9]);
+});
 
 const SAVE_AND_CLOSE = "append(0).catch(() => {}); client.close(); await client.saveState();";
-
-test.for([
-  ["the same page", "localStorage.clear(); await curlew.ClientStore.open(localStorage, key);"],
-  ["the next page", "addEventListener('beforeunload', () => localStorage.removeItem(key));"],
-])("a key that the application removes from localStorage is empty for %s", async ([key = "", signOut]) => {
-  const page = await (await launchBrowser()).newPage();
-  const pageUrl = await serveClientPage();
-  await startClient(page, pageUrl, key, false);
-  await page.evaluate(`(async (key) => { ${SAVE_AND_CLOSE} ${signOut} })("${key}")`);
-  await startClient(page, `${pageUrl}/next`, key, true);
-  await page.evaluate("append(1)");
-  expect(await listValues(key)).toEqual([1]);
-});
 
 test.for([
   ["no call", 1, "", [9]],
@@ -394,16 +376,13 @@ test.for([
   async ([key, removalCount, script, expectedValues]) => {
     const page = await (await launchBrowser()).newPage();
     const pageUrl = await serveClientPage();
-    let removedText: unknown;
+    const removedText = readFixture("saved-state-46df65c-version-2.txt").replaceAll("imported", key);
     for (const _ of createRange(0, removalCount)) {
       await startClient(page, pageUrl, key, false);
-      removedText = await page.evaluate(`(async () => {
+      await page.evaluate(`(async () => {
         for (let count = 0; count < 10; count++) await client.saveState();
         ${SAVE_AND_CLOSE}
-        const text = localStorage.getItem("${key}");
-        localStorage.clear();
-        await curlew.ClientStore.open(localStorage, "${key}");
-        return text;
+        await curlew.ClientStore.remove(indexedDB, "${key}");
       })()`);
     }
     await startClient(page, pageUrl, key, false);
@@ -429,34 +408,6 @@ test("a removed value of a library without the durable copy does not replace a l
 });
 
 test.for([
-  [0, "QuotaExceededError"],
-  [100, "saved"],
-] as const)(
-  "clearing a localStorage with %i free characters removes the state",
-  async ([freeLength, result]) => {
-    const key = `full${freeLength}`;
-    const page = await (await launchBrowser()).newPage();
-    const pageUrl = await serveClientPage();
-    await page.goto(pageUrl);
-    await page.evaluate(`
-    localStorage.filler = "";
-    for (let length = 2 ** 23; length > 0; length >>= 1)
-      try { localStorage.filler += "x".repeat(length); } catch {}
-    void (localStorage.filler = localStorage.filler.slice(${freeLength}));`);
-    await startClient(page, pageUrl, key, false);
-    const save = `(async () => { ${SAVE_AND_CLOSE} })().then(() => "saved", (error) => error.name)`;
-    const saveResult = await page.evaluate(save);
-    await page.evaluate(
-      `localStorage.clear(), curlew.ClientStore.open(localStorage, "${key}").then(() => {})`,
-    );
-    await startClient(page, pageUrl, key, true);
-    await page.evaluate("append(1)");
-    expect(await listValues(key)).toEqual([1]);
-    expect(saveResult).toBe(result);
-  },
-);
-
-test.for([
   ["remove with localStorage", "curlew.ClientStore.remove(localStorage, key)"],
   ["remove with indexedDB", "curlew.ClientStore.remove(indexedDB, key)"],
   ["deleteDatabase", "new Promise((resolve) => (indexedDB.deleteDatabase('curlew').onsuccess = resolve))"],
@@ -464,10 +415,12 @@ test.for([
   expect(await signOutInOtherPage(key, `(async (key) => { await ${signOut}; })("${key}")`)).toEqual([1]);
 });
 
-test("clearing localStorage while no page has the key open removes the state", async () => {
-  const values = await signOutInOtherPage("unwatched", "localStorage.clear()");
-  expect([[1], [0, 1]]).toContainEqual(values);
-  expectKnownIssue(() => expect(values).toEqual([1]));
+test("no state is saved through localStorage, whose clear() would not remove it", async () => {
+  const page = await (await launchBrowser()).newPage();
+  await page.goto(await serveClientPage());
+  await expect(page.evaluate("curlew.ClientStore.open(localStorage, 'key')")).rejects.toThrow(
+    /TypeError.*pass indexedDB/,
+  );
 });
 
 /** Saves the value 0, runs `script` in the next page, and appends 1 in a third. Returns the committed values. */
@@ -486,7 +439,7 @@ async function signOutInOtherPage(key: string, script: string): Promise<number[]
 test("a sign-out closes the client of another tab, which saves nothing afterwards", async () => {
   const pageUrl = await serveClientPage();
   const [running, other] = await openTabs();
-  await startClient(running, pageUrl, "removed", false, "indexedDB");
+  await startClient(running, pageUrl, "removed", false);
   await running.evaluate(
     "appState = 'secret', outcome = append(0).catch((error) => error.outcome), client.saveState()",
   );
@@ -495,7 +448,7 @@ test("a sign-out closes the client of another tab, which saves nothing afterward
   expect(await running.evaluate("outcome")).toBe("unknown");
   await running.waitForFunction("client.state.status === 'closed'");
   await expect(running.evaluate("client.saveState()")).rejects.toThrow("ClientStore.remove");
-  await startClient(other, pageUrl, "removed", true, "indexedDB");
+  await startClient(other, pageUrl, "removed", true);
   expect(await other.evaluate("append(1).then(() => store.appState)")).toBeUndefined();
   expect(await listValues("removed")).toEqual([1]);
 });

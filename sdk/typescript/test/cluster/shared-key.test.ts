@@ -19,52 +19,47 @@ async function checkLedgers(keys: string[]): Promise<void> {
   }
 }
 
-test.for(["localStorage", "indexedDB"])(
-  "the saved mutations of closed tabs commit through the tab that stays open, on %s",
-  async (storage) => {
-    const { proxy, urls } = await startOfflineProxy();
-    const context = await (await launchBrowser()).newContext();
-    const pageUrl = await serveClientPage();
-    const openTab = async () => {
-      const page = await context.newPage();
-      await page.goto(pageUrl);
-      await page.evaluate(`(async () => {
-      const store = await curlew.ClientStore.open(${storage}, "ann");
+test("the saved mutations of closed tabs commit through the tab that stays open", async () => {
+  const { proxy, urls } = await startOfflineProxy();
+  const context = await (await launchBrowser()).newContext();
+  const pageUrl = await serveClientPage();
+  const openTab = async () => {
+    const page = await context.newPage();
+    await page.goto(pageUrl);
+    await page.evaluate(`(async () => {
+      const store = await curlew.ClientStore.open(indexedDB, "ann");
       window.outcomes = { own: [], restored: [] };
       const onRestoredMutation = ({ result, error }) => outcomes.restored.push(error?.code ?? result);
       const options = ${JSON.stringify({ ...ledgerCluster, urls })};
       window.client = new curlew.CurlewClient({ ...options, timeoutMs: Infinity, persistence: { store, onRestoredMutation } });
     })()`);
-      return page;
-    };
-    const appendValues = (page: Page, key: string) =>
-      page.evaluate(`(async () => {
+    return page;
+  };
+  const appendValues = (page: Page, key: string) =>
+    page.evaluate(`(async () => {
       for (let value = 0; value < ${CALLS_PER_CLIENT}; value++) {
         client.mutate("append", { key: "${key}", value }).then((result) => outcomes.own.push(result));
         await client.saveState();
       }
     })()`);
-    const [survivor, first, second] = [await openTab(), await openTab(), await openTab()];
-    await Promise.all([
-      appendValues(survivor, "tab0"),
-      appendValues(first, "tab1"),
-      appendValues(second, "tab2"),
-    ]);
-    // A tab that opens later leaves the running tabs' mutations alone.
-    const lateTab = await openTab();
-    await Promise.all([first.close(), second.close(), lateTab.close()]);
+  const [survivor, first, second] = [await openTab(), await openTab(), await openTab()];
+  await Promise.all([
+    appendValues(survivor, "tab0"),
+    appendValues(first, "tab1"),
+    appendValues(second, "tab2"),
+  ]);
+  // A tab that opens later leaves the running tabs' mutations alone.
+  const lateTab = await openTab();
+  await Promise.all([first.close(), second.close(), lateTab.close()]);
 
-    proxy.isRefusing = false;
-    await checkLedgers(["tab0", "tab1", "tab2"]);
-    await survivor.waitForFunction(
-      `outcomes.own.length + outcomes.restored.length >= ${3 * CALLS_PER_CLIENT}`,
-    );
-    const { own, restored } = await survivor.evaluate<Record<string, number[]>>("outcomes");
-    const values = createRange(0, CALLS_PER_CLIENT);
-    expect(own).toEqual(values);
-    expect(restored?.sort((left, right) => left - right)).toEqual(values.flatMap((value) => [value, value]));
-  },
-);
+  proxy.isRefusing = false;
+  await checkLedgers(["tab0", "tab1", "tab2"]);
+  await survivor.waitForFunction(`outcomes.own.length + outcomes.restored.length >= ${3 * CALLS_PER_CLIENT}`);
+  const { own, restored } = await survivor.evaluate<Record<string, number[]>>("outcomes");
+  const values = createRange(0, CALLS_PER_CLIENT);
+  expect(own).toEqual(values);
+  expect(restored?.sort((left, right) => left - right)).toEqual(values.flatMap((value) => [value, value]));
+});
 
 /** Each result is a separate object on the same items, as in separate processes. */
 function createStorage(items: Map<string, string>): KeyValueStorage {
