@@ -314,15 +314,15 @@ fn convert_timeout(timeout_ms: u64) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use curlew_client_core::{Identity, StateChange};
+    use curlew_client_core::{Identity, SavedMutation, StateChange};
 
     use super::*;
 
     /// Its claims are `{"iss":"new","sub":"ann"}`.
     const TOKEN: &str = "header.eyJpc3MiOiJuZXciLCJzdWIiOiJhbm4ifQ.signature";
 
-    #[test]
-    fn a_save_fails_if_its_deferred_mutation_is_never_saved() {
+    /// Returns a client of the issuer `new` on a store of the issuer `old`, and its silent node and its directory.
+    fn open_unverified_client(changes: Vec<StateChange>) -> (NativeClient, impl Sized) {
         let directory = tempfile::tempdir().unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let identity = Identity {
@@ -333,7 +333,7 @@ mod tests {
         };
         FileStore::open(directory.path())
             .unwrap()
-            .write_changes(vec![StateChange::Identity(identity)])
+            .write_changes(std::iter::once(StateChange::Identity(identity)).chain(changes).collect())
             .unwrap();
         let client = NativeClient::new(NativeOptions {
             urls: vec![format!("http://{}", listener.local_addr().unwrap())],
@@ -349,6 +349,24 @@ mod tests {
             max_pending_bytes: 1 << 20,
         })
         .unwrap();
+        (client, (listener, directory))
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: another service's user reads a saved call")]
+    fn an_unverified_client_lists_no_restored_call() {
+        let args = curlew_types::Payload::EMPTY_OBJECT;
+        let mutation = SavedMutation { name: "add".into(), args, timeout: Duration::MAX, first_send: None };
+        let (client, _resources) = open_unverified_client(vec![StateChange::Mutation(1, Some(mutation))]);
+        assert!(
+            client.take_restored_calls().is_empty(),
+            "known issue: another service's user reads a saved call"
+        );
+    }
+
+    #[test]
+    fn a_save_fails_if_its_deferred_mutation_is_never_saved() {
+        let (client, _resources) = open_unverified_client(Vec::new());
         let args = Value::from_payload(&curlew_types::Payload::from_value(&0).unwrap());
         client.submit_call(CallKind::Mutation, "add".into(), args, 0, true).unwrap();
         let earlier_id = client.request_save().unwrap();
