@@ -88,13 +88,13 @@ export async function fetchChecked(path, options) {
 
 /**
  * Calls any procedure, and never rejects. `argsText` is sent as it is, because parsing it here could round a number.
- * @param {string} name @param {string} argsText @param {string} key @param {boolean} isRetry @returns {Promise<Answer>}
+ * @param {string} name @param {string} argsText @param {string} key @returns {Promise<Answer>}
  */
-export async function sendCall(name, argsText, key, isRetry) {
+export async function sendCall(name, argsText, key) {
   const token = getToken();
   try {
-    const headers = { "Idempotency-Key": key, "Curlew-Only-Attempt": String(!isRetry) };
-    const options = { method: "POST", body: argsText, headers };
+    // A browser can resend any request by itself, so none may have `Curlew-Only-Attempt`.
+    const options = { method: "POST", body: argsText, headers: { "Idempotency-Key": key } };
     const response = await sendRequest(`v1/call/${encodeURIComponent(name)}`, options);
     const body = await response
       .text()

@@ -81,11 +81,6 @@ export function createSelect(values) {
   return setOptions(createElement("select"), values);
 }
 
-/** @param {string} name @param {string} serverUrl */
-export function createConsoleLink(name, serverUrl) {
-  return createElement("a", { href: `${serverUrl}console/`, title: `The console of ${name}` }, name);
-}
-
 /** @param {string} title @param {Child[]} children */
 export function createPanel(title, ...children) {
   return createElement("section", { className: "panel" }, createElement("h2", {}, title), ...children);

@@ -1,7 +1,8 @@
 // Polls the status of the process that the console uses, and says above every view since when it is not live.
 
 import { fetchChecked, getClaims, getToken, reportRefusedToken } from "./api.js";
-import { createConsoleLink, createElement, describeError, getElement, sleep } from "./dom.js";
+import { createConsoleLink } from "./console-links.js";
+import { createElement, describeError, getElement, sleep } from "./dom.js";
 import { formatTime } from "./format.js";
 import { getServerUrl, listOtherMembers, updateServer, usesPageServer } from "./servers.js";
 

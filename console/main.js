@@ -1,6 +1,7 @@
 // Signs an admin or a reader in, and shows the view that the URL's fragment names.
 
 import { fetchChecked, getToken, isReadOnly, setToken } from "./api.js";
+import { importLinkedCalls } from "./console-links.js";
 import {
   createElement,
   createField,
@@ -112,6 +113,7 @@ async function loadView(name) {
 }
 
 async function showPage() {
+  importLinkedCalls();
   // A browser never sends a fragment. It is removed so that a copied URL holds no token.
   if (location.hash.startsWith(TOKEN_FRAGMENT)) {
     replaceToken(location.hash.slice(TOKEN_FRAGMENT.length));
@@ -155,4 +157,5 @@ addEventListener(
 getElement("sign-out").onclick = () => signOut();
 addEventListener("tokenrefused", (event) => signOut(event instanceof CustomEvent ? event.detail : undefined));
 addEventListener("hashchange", () => runAction(showPage));
+hideCalls();
 runAction(showPage);

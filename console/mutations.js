@@ -4,6 +4,7 @@
 // meanwhile therefore cannot commit it twice.
 
 import { createIdempotencyKey, getClaims, parseJson, sendCall } from "./api.js";
+import { findLinkedCall, hashText, removeLinkedCall, updateConsoleLinks } from "./console-links.js";
 import { createBadge, createButton, createElement, createValue, getElement, sleep } from "./dom.js";
 import { formatTime } from "./format.js";
 
@@ -16,6 +17,13 @@ import { formatTime } from "./format.js";
 const STORAGE_KEY = "curlew-unresolved-calls";
 /** The cluster keeps an outcome for at least 10 minutes. The margin covers a retry's time in transit. */
 const RETRY_WINDOW_MS = 9 * 60_000;
+/** The refusals that every copy of a request gets, unless a deploy separates them. */
+const INVALID_CALL_CODES = [
+  "malformed_request",
+  "request_too_large",
+  "invalid_arguments",
+  "unknown_procedure",
+];
 /** The usual longest time between the clicks of a double click. */
 const DOUBLE_CLICK_MS = 500;
 
@@ -34,8 +42,16 @@ function readUnresolvedCalls() {
 }
 
 /** @param {Call} call */
+function addUnresolvedCall(call) {
+  const calls = readUnresolvedCalls();
+  if (!calls.some(({ key }) => key === call.key))
+    sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...calls, call]));
+}
+
+/** @param {Call} call */
 function removeUnresolvedCall(call) {
   attemptErrors.delete(call.key);
+  removeLinkedCall(call.key);
   const others = readUnresolvedCalls().filter(({ key }) => key !== call.key);
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(others));
 }
@@ -54,6 +70,11 @@ function normalizeArguments(argsText) {
   }
 }
 
+/** @param {Pick<Call, "subject" | "name" | "argsText">} call */
+function hashCall({ subject, name, argsText }) {
+  return hashText(JSON.stringify([subject, name, normalizeArguments(argsText)]));
+}
+
 /** @param {Call} call */
 function isOwnCall(call) {
   return call.subject === getClaims().sub;
@@ -67,19 +88,19 @@ function findRetryObstacle(call) {
 
 /** @param {Call} call @param {boolean} isRetry @returns {Promise<Answer>} */
 async function sendAttempt(call, isRetry) {
-  const answer = await sendCall(call.name, call.argsText, call.key, isRetry);
+  const answer = await sendCall(call.name, call.argsText, call.key);
   pendingAnswers.delete(call.key);
-  // A refusal without `seq` describes this attempt alone, so it does not resolve an earlier one.
-  // A browser can resend even the first attempt by itself, and these statuses need not be those of the earlier copy.
-  const mayHideCommit = isRetry || answer.status === null || answer.status === 401 || answer.status >= 429;
-  const isResolved = answer.seq !== undefined || (!mayHideCommit && answer.error?.outcome !== "unknown");
+  // Any other refusal describes one request, and an earlier one, even the browser's own copy, may still be on its way.
+  const isInvalid = !isRetry && INVALID_CALL_CODES.includes(answer.error?.code ?? "");
+  const isResolved = answer.seq !== undefined || isInvalid;
+  if (answer.seq === undefined && answer.error) answer.error.outcome = isInvalid ? "not_executed" : "unknown";
   if (isResolved) {
     removeUnresolvedCall(call);
     if (!call.isQuery || isRetry) lastResolved = { call, answer };
   } else attemptErrors.set(call.key, answer.error?.message ?? "");
   showCalls();
   if (isResolved) dispatchEvent(new CustomEvent("mutationresolved", { detail: { call, answer } }));
-  return isResolved || !answer.error ? answer : { ...answer, error: { ...answer.error, outcome: "unknown" } };
+  return answer;
 }
 
 /** @param {Call} call @param {boolean} isRetry */
@@ -111,17 +132,28 @@ export function startNewCall(name, argsText, isQuery = false) {
     firstSentMs: Date.now(),
     isQuery,
   };
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify([...readUnresolvedCalls(), call]));
+  addUnresolvedCall(call);
   return startAttempt(call, false);
+}
+
+/** Returns an equal call whose outcome is unknown, here or in a console that linked here. @param {string} name @param {string} argsText @returns {Call | undefined} */
+export function findUnresolvedCall(name, argsText) {
+  const normalized = normalizeArguments(argsText);
+  const listed = readUnresolvedCalls().find(
+    (call) => call.name === name && normalizeArguments(call.argsText) === normalized,
+  );
+  const call = { name, argsText, subject: getClaims().sub };
+  const linked = findLinkedCall(hashCall(call));
+  return listed ?? (linked && { ...call, key: linked.key, firstSentMs: linked.firstSentMs });
 }
 
 /** Sends a new call, or resends an equal one whose outcome is unknown. @param {string} name @param {string} argsText @param {boolean} isQuery */
 export function startOrResendCall(name, argsText, isQuery) {
-  const normalized = normalizeArguments(argsText);
-  const earlier = readUnresolvedCalls().find(
-    (call) => call.name === name && normalizeArguments(call.argsText) === normalized,
-  );
-  return earlier ? resendCall(earlier) : startNewCall(name, argsText, isQuery);
+  const earlier = findUnresolvedCall(name, argsText);
+  if (earlier === undefined) return startNewCall(name, argsText, isQuery);
+  addUnresolvedCall(earlier);
+  showCalls();
+  return resendCall(earlier);
 }
 
 /** Disables `control` during `action`, and afterwards for as long as a double click lasts. @param {{disabled: boolean}} control @param {() => unknown} action */
@@ -166,8 +198,8 @@ function createUnresolvedItem(call, fieldset) {
   const obstacle = findRetryObstacle(call);
   if (obstacle) return createCallItem(call, badge, `${risk} Check its effects: ${obstacle}.`, dismissButton);
   const error = attemptErrors.get(call.key);
-  // The storage is per origin, so another member's console would send the call with a new key.
-  const advice = `Elsewhere, resend it only with your token and \`curlew call --idempotency-key ${call.key}\`.`;
+  // The storage is per origin, so only a link from this page gives another member's console the key.
+  const advice = `Elsewhere, resend it only in a console that this page links to, or with your token and \`curlew call --idempotency-key ${call.key}\`.`;
   const text = `${risk} Resending it here cannot commit it twice. ${advice}${error ? ` The last attempt: ${error}` : ""}`;
   const resendButton = createButton("Resend", () => runExclusively(fieldset, () => resendCall(call).answer));
   return createCallItem(call, badge, text, resendButton, dismissButton);
@@ -189,6 +221,13 @@ export function hideCalls() {
 function showCalls() {
   const fieldset = /** @type {HTMLFieldSetElement} */ (getElement("calls"));
   const calls = isTokenAccepted ? readUnresolvedCalls() : [];
+  updateConsoleLinks(
+    readUnresolvedCalls().map((call) => ({
+      hash: hashCall(call),
+      key: call.key,
+      firstSentMs: call.firstSentMs,
+    })),
+  );
   const items = calls
     .filter((call) => !call.isQuery || !pendingAnswers.has(call.key))
     .map((call) => createUnresolvedItem(call, fieldset));

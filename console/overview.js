@@ -2,15 +2,8 @@
 
 import { fetchChecked } from "./api.js";
 import { Chart } from "./chart.js";
-import {
-  createBadge,
-  createConsoleLink,
-  createElement,
-  createHint,
-  createPanel,
-  createTable,
-  describeError,
-} from "./dom.js";
+import { createConsoleLink } from "./console-links.js";
+import { createBadge, createElement, createHint, createPanel, createTable, describeError } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatRate } from "./format.js";
 import { addHealthListener, getHealth, POLL_TIMEOUT_MS } from "./health.js";
 import { Interval, Scrape } from "./metrics.js";

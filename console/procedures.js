@@ -9,10 +9,11 @@ import {
   createPanel,
   createSelect,
   createSubmitButton,
+  describeError,
   setOptions,
 } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
-import { createOutcomeBadge, runExclusively, startOrResendCall } from "./mutations.js";
+import { createOutcomeBadge, findUnresolvedCall, runExclusively, startOrResendCall } from "./mutations.js";
 import { createExample, formatType } from "./schema.js";
 
 /**
@@ -68,12 +69,25 @@ export async function showProcedures(view, signal) {
   /** The idempotency key of the call whose answer is shown. */
   let shownKey = "";
   const runProcedure = async () => {
+    const [name, argsText] = [select.value, input.value];
+    let isQuery = findProcedure()?.kind === "query";
+    // A deploy may have made it a mutation. If the cluster cannot say, the call is not sent, and so cannot commit.
+    if (isQuery && findUnresolvedCall(name, argsText) === undefined) {
+      shownKey = "";
+      output.replaceChildren(createHint(`Running ${name}…`));
+      try {
+        const description = await fetchDescription(signal);
+        isQuery = !description.procedures.some((each) => each.name === name && each.kind === "mutation");
+      } catch (cause) {
+        const error = { code: "unavailable", message: describeError(cause), outcome: "not_executed" };
+        const badge = createOutcomeBadge({ status: null, error });
+        return output.replaceChildren(
+          createElement("p", {}, badge, ` ${name} was not sent: ${error.message}`),
+        );
+      }
+    }
     const startedMs = performance.now();
-    const { call, answer: pendingAnswer } = startOrResendCall(
-      select.value,
-      input.value,
-      findProcedure()?.kind === "query",
-    );
+    const { call, answer: pendingAnswer } = startOrResendCall(name, argsText, isQuery);
     shownKey = "";
     output.replaceChildren(createHint(`Running ${call.name}…`));
     const answer = await pendingAnswer;

@@ -72,8 +72,8 @@ export async function showTasks(view, signal) {
   const runTaskMutation = (procedure, { id, fingerprint }) =>
     runExclusively(fieldset, async () => {
       // Equal arguments can mean a later failure, so a click never resends. The task's state guards against a repeat.
-      const { error } = await startNewCall(procedure, JSON.stringify({ id, fingerprint })).answer;
-      if (error?.outcome !== "unknown") await pager.reloadPage();
+      const { error, status } = await startNewCall(procedure, JSON.stringify({ id, fingerprint })).answer;
+      if (error?.outcome !== "unknown" || status === 409) await pager.reloadPage();
     });
   const loadTasks = () => {
     const name = nameSelect.value === ANY_NAME ? null : nameSelect.value;

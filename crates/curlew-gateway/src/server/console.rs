@@ -29,6 +29,7 @@ macro_rules! embed_files {
 const FILES: &[(&str, &str)] = embed_files![
     "api.js",
     "chart.js",
+    "console-links.js",
     "dom.js",
     "format.js",
     "health.js",

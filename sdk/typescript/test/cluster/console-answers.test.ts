@@ -493,7 +493,7 @@ test("a standalone gateway's overview shows no figure that it lacks, and names a
   );
 });
 
-test("known issue: a query without a majority is not listed as a possible commit", async () => {
+test("a query without a majority is not listed as a possible commit", async () => {
   const { page, cluster, urls } = await openView("Procedures", 3);
   await page.getByLabel("Procedure").waitFor();
   await cluster.runWithFrozenNodes(["n2", "n3"], async () => {
@@ -501,8 +501,8 @@ test("known issue: a query without a majority is not listed as a possible commit
     await runProcedure(page, "countNotes", "{}");
     await page.locator("#result .badge").waitFor();
   });
-  const texts = await page.locator("#calls li").allInnerTexts();
-  expectKnownIssue(() => expect(texts.join()).not.toContain("may have committed"));
+  expect(await page.locator("#result .badge").innerText()).toBe("not_executed");
+  expect(await page.locator("#calls li").allInnerTexts()).toEqual([]);
 });
 
 test("Retry says that it only scheduled an attempt", async () => {
@@ -538,7 +538,7 @@ test("a refused address leaves the events of the previous tail", async () => {
   expect(await page.locator("#events tr").count()).toBe(0);
 });
 
-test("known issue: another member's console does not commit an unknown call again", async () => {
+test("another member's console does not commit an unknown call again", async () => {
   const { page, urls, token, callProcedure } = await openView("Procedures", 3);
   await dropNextResponse(page, "addNote");
   await runProcedure(page, "addNote", "{}");
@@ -553,8 +553,44 @@ test("known issue: another member's console does not commit an unknown call agai
   await page.getByRole("link", { name: "Procedures" }).click();
   await runProcedure(page, "addNote", "{}");
   await pollTexts(page, "#result .badge").toEqual(["ok"]);
+  expect(await callProcedure("countNotes")).toBe("1");
+  expect(url.href).not.toContain("addNote");
+  await runProcedure(page, "addNote", "{}");
+  await expect.poll(() => callProcedure("countNotes"), WAIT_OPTIONS).toBe("2");
+});
+
+test("a refusal is unknown if a delayed copy of the request can still commit", async () => {
+  const { page, urls, token, callProcedure } = await openView("Procedures");
+  const runAdminCommand = (command: string) =>
+    runCurlew(command, "addNote", `--url=${urls[0]}`, `--token=${token}`);
+  await runAdminCommand("pause");
+  const pendingRequest = page.waitForRequest("**/v1/call/addNote");
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#result").toEqual([expect.stringContaining("paused")]);
+  expect(await page.locator("#result .badge").innerText()).toBe("unknown");
+  await runAdminCommand("resume");
+  expect((await page.request.fetch(await pendingRequest)).status()).toBe(200);
+  await runProcedure(page, "addNote", "{}");
+  await pollTexts(page, "#result .badge").toEqual(["ok"]);
+  expect(await callProcedure("countNotes")).toBe("1");
+});
+
+test("known issue: a deploy does not let a delayed copy of a not_executed call commit", async () => {
+  const { page, deployApp, callProcedure } = await openView(
+    "Procedures",
+    1,
+    "export const add = mutation({ handler() {} });",
+  );
+  const pendingRequest = page.waitForRequest("**/v1/call/add");
+  await runProcedure(page, "add", '{"text": "new"}');
+  await pollTexts(page, "#result").toEqual([expect.stringContaining("invalid_arguments")]);
+  const outcome = await page.locator("#result .badge").innerText();
+  const source =
+    "export const add = mutation({ args: { text: t.nullable(t.string()) }, handler: (ctx, args) => ctx.db.insert(notes, args).id });";
+  await deployApp(await writeApplication(1, source));
+  await page.request.fetch(await pendingRequest);
   const noteCount = await callProcedure("countNotes");
-  expectKnownIssue(() => expect(noteCount).toBe("1"));
+  expectKnownIssue(() => expect([outcome, noteCount]).not.toEqual(["not_executed", "1"]));
 });
 
 test("known issue: the list of failed tasks shows the failure of a retried task", async () => {
