@@ -13,15 +13,17 @@
 
 use std::time::Duration;
 
+use curlew_paths::is_clearly_slower;
 use curlew_storage::LogEntry;
-use curlew_types::LogIndex;
+use curlew_types::{ClusterVersion, LogIndex};
 
 use crate::api::{Output, WriteId};
 use crate::context::Context;
 use crate::entry_reader::EntryReader;
 use crate::error::CheckpointRefused;
 use crate::group::RaftGroup;
-use crate::membership::{AppliedState, History};
+use crate::membership::{AppliedState, History, MemberRole};
+use crate::paths::Paths;
 
 /// The bytes of committed entries that may wait in the caller's queue to the applier.
 pub(crate) const MAX_UNAPPLIED_BYTES: u64 = 32 << 20;
@@ -70,6 +72,8 @@ pub(crate) struct Applier {
     waiting_since: Duration,
     need: Option<CheckpointNeed>,
     next_reminder_at: Duration,
+    /// The cluster version at `indexes.applied`, once the caller has applied an entry.
+    cluster_version: Option<ClusterVersion>,
     /// The last record through `indexes.applied`, if there is one.
     pub applied_seq: Option<u64>,
 }
@@ -83,6 +87,15 @@ impl Applier {
 
     pub fn get_indexes(&self) -> ApplierIndexes {
         self.indexes
+    }
+
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = Some(version);
+    }
+
+    /// Returns the cluster version, if the entries through `min_index` are applied.
+    pub fn find_cluster_version(&self, min_index: u64) -> Option<ClusterVersion> {
+        self.cluster_version.filter(|_| self.indexes.applied >= min_index)
     }
 
     pub fn get_activity(&self) -> Activity {
@@ -157,9 +170,18 @@ impl Applier {
         self.indexes.checkpoint = self.indexes.checkpoint.max(index);
         // Followers keep the log too, since any of them may lead by the end of a transfer.
         let reports = context.peers.get_reports_since(context.now.saturating_sub(CATCH_UP_RETENTION_TIMEOUT));
-        let slowest_peer_index = reports
-            .filter(|(_, report)| report.is_participating() && group.get_membership().contains_id(report.id))
-            .fold(u64::MAX, |slowest, (_, report)| slowest.min(report.commit.index))
+        let membership = group.get_membership();
+        let needed_indexes = reports.filter_map(|(name, report)| {
+            // A readmitted node fetches its checkpoint before it has an id, and its own indexes are of another history.
+            if report.get_successor() == Some(membership.history.epoch)
+                && membership.members.contains_key(name)
+            {
+                return Some(0);
+            }
+            (report.is_participating() && membership.contains_id(report.id)).then_some(report.commit.index)
+        });
+        let slowest_peer_index = needed_indexes
+            .fold(u64::MAX, u64::min)
             .max(log.find_index_retaining(kept_bytes.saturating_add(MAX_CATCH_UP_RETENTION_BYTES)));
         let through_index = (index.min(self.indexes.emitted))
             .min(slowest_peer_index.min(log.find_index_retaining(kept_bytes)).max(self.indexes.unreadable));
@@ -212,14 +234,31 @@ impl Applier {
         }
     }
 
-    pub fn request_checkpoint(&mut self, context: &mut Context, group: &RaftGroup, completed: WriteId) {
+    pub fn request_checkpoint(
+        &mut self,
+        context: &mut Context,
+        group: &RaftGroup,
+        paths: &Paths,
+        completed: WriteId,
+    ) {
         let Some((min_index, replacing)) = self.find_fetchable(group, completed) else { return };
         let mut sources = Vec::from_iter(context.peers.get_current_reports(Duration::ZERO));
         sources.retain(|(_, report)| {
             report.checkpoint_index >= min_index && context.peers.get_newest().contains_id(report.id)
         });
-        // A follower is preferred, which spares the leader's disk and link.
-        sources.sort_by_key(|(_, report)| (report.is_leader, std::cmp::Reverse(report.checkpoint_index)));
+        let get_distance = |name| paths.get_distance(name).unwrap_or(Duration::MAX);
+        let min_distance =
+            sources.iter().filter_map(|(name, _)| paths.get_distance(name)).min().unwrap_or_default();
+        let is_replica = |name| {
+            (context.peers.get_newest().members.get(name))
+                .is_some_and(|member| member.role == MemberRole::Replica)
+        };
+        // Commits may wait for a voter, and must not wait for a replica's link. A near follower spares the leader's disk and link.
+        sources.sort_by_key(|(name, report)| {
+            let is_distant = is_clearly_slower(get_distance(name), min_distance);
+            let has_other_role = is_replica(*name) && !is_replica(&context.config.name);
+            (is_distant, has_other_role, report.is_leader, std::cmp::Reverse(report.checkpoint_index))
+        });
         let peers = Vec::from_iter(sources.into_iter().map(|(name, _)| name.clone()));
         if !peers.is_empty() && context.now >= self.next_reminder_at {
             self.next_reminder_at = context.now + FETCH_REMINDER_INTERVAL;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_types::NodeName;
+use curlew_types::{ClusterVersion, NodeName};
 
 /// The settings of one node.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct Config {
     pub timeouts: Timeouts,
     /// The `--leader-priority`. Among the voters that are about as fast, one with the highest leads.
     pub leader_priority: u32,
+    /// The newest cluster version that this node's release supports.
+    pub max_cluster_version: ClusterVersion,
     /// Lets `member readmit` count the records that the cluster lacks.
     pub read_seq_range: ReadSeqRange,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_storage::LogEntry;
-use curlew_types::{LogIndex, NodeName, Term};
+use curlew_types::{ClusterVersion, LogIndex, NodeName, Term};
 
 use crate::admin::{Operations, Request};
 use crate::api::{Output, Status, WriteId};
@@ -138,6 +138,7 @@ impl Consensus {
                 let mut report = node.build_report();
                 report.is_creating_cluster = self.bootstrap.is_creating_cluster();
                 report.recovery_id = self.operations.find_recovery_id();
+                report.max_cluster_version = node.context.config.max_cluster_version;
                 discovery::answer_probe(node, from, sender, probe, report);
             }
             Body::Report(report) => discovery::handle_report(node, from, sender, &report),
@@ -231,6 +232,11 @@ impl Consensus {
     pub fn handle_applied(&mut self, index: LogIndex) {
         self.node.applier.record_applied(self.node.context.run_time, index.0);
         self.needs_flush |= self.node.applier.get_indexes().emitted < self.node.group.get_commit_index();
+    }
+
+    /// Notes the cluster version of the applied state. Call it before each [`Self::handle_applied`].
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.node.applier.set_cluster_version(version);
     }
 
     /// Notes that the batch of the committed entry `index` was executed on another state than this node's.
@@ -566,7 +572,12 @@ impl Consensus {
         voting::update_eligibility(node);
         voting::place_leadership(node);
         tail_fetch::request_tail(node);
-        node.applier.request_checkpoint(&mut node.context, &node.group, node.writes.get_completed());
+        node.applier.request_checkpoint(
+            &mut node.context,
+            &node.group,
+            &node.paths,
+            node.writes.get_completed(),
+        );
         if node.writes.is_identity_durable() {
             discovery::probe_peers(node, !self.operations.is_empty());
         }

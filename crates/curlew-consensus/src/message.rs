@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::admin::{ReadmitReport, RecoverReport};
-use curlew_types::NodeName;
+use curlew_types::{ClusterVersion, NodeName};
 use serde::{Deserialize, Serialize};
 
 use crate::error::AdminError;
@@ -416,6 +416,9 @@ pub(crate) struct Report {
     /// See [`crate::trust::Trust::find_uncommitted_suffix`].
     #[serde(default)]
     pub uncommitted_after: Option<LogPosition>,
+    /// The newest cluster version that the sender supports. The default is that of release 0.4.0.
+    #[serde(default)]
+    pub max_cluster_version: ClusterVersion,
 }
 
 impl Report {

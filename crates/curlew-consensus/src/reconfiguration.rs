@@ -183,6 +183,15 @@ fn drop_abandoned_learner(node: &Node) -> Option<Membership> {
     Some(next)
 }
 
+/// Returns whether the learner `id` can apply the log. An older release exits at the record that raises the cluster version. That
+/// record precedes `join_index`, since `upgrade finalize` asks every member that has joined.
+fn supports_cluster_version(node: &Node, id: RaftId, join_index: u64) -> bool {
+    let version =
+        node.applier.find_cluster_version(join_index).unwrap_or(node.context.config.max_cluster_version);
+    let mut reports = node.context.peers.get_reports_since(Duration::ZERO);
+    reports.any(|(_, report)| report.id == id && report.max_cluster_version >= version)
+}
+
 fn promote_learners(node: &Node) -> Option<Membership> {
     let (log, membership) = (node.group.get_log(), node.group.get_membership());
     let is_caught_up = |member: &Member| {
@@ -190,6 +199,7 @@ fn promote_learners(node: &Node) -> Option<Membership> {
         let matched_index = node.group.get_matched_index(id);
         matched_index >= member.join_index.max(log.get_base().index)
             && log.count_bytes(matched_index, node.group.get_commit_index()) <= MAX_PROMOTION_LAG_BYTES
+            && supports_cluster_version(node, id, member.join_index)
     };
     let is_promotable = |member: &Member| member.role == MemberRole::Voter && is_caught_up(member);
     // A forming history keeps its bootstrap node as sole voter until all the others can vote at once.

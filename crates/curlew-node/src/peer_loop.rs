@@ -94,6 +94,11 @@ impl TransportHandler for PeerLoop {
         self.dispatcher.wake_threads(self.dispatcher.deliver_input(input));
     }
 
+    fn handle_verified_address(&self, peer: &NodeName, address: &str) {
+        let input = Output::Driver(DriverInput::PeerAddressVerified(peer.clone(), address.to_owned()));
+        self.dispatcher.wake_threads(self.dispatcher.deliver_input(input));
+    }
+
     fn serve_gateway_link(&self, link: Connection) {
         serve_remote_link(&self.dispatcher, &self.tokens, &self.budget, link);
     }

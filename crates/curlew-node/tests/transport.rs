@@ -60,6 +60,7 @@ struct ChannelHandler {
     pollers: [Arc<ConnectionPoller>; 3],
     idle_timeout: Duration,
     disconnects: mpsc::Sender<NodeName>,
+    verified_addresses: mpsc::Sender<String>,
     links: mpsc::Sender<Connection>,
 }
 
@@ -70,6 +71,10 @@ impl TransportHandler for ChannelHandler {
 
     fn handle_peer_disconnected(&self, peer: &NodeName) {
         let _ = self.disconnects.send(peer.clone());
+    }
+
+    fn handle_verified_address(&self, _peer: &NodeName, address: &str) {
+        let _ = self.verified_addresses.send(address.to_owned());
     }
 
     fn serve_gateway_link(&self, link: Connection) {
@@ -97,6 +102,7 @@ struct TestNode {
     transport: PeerTransport,
     lanes: [mpsc::Receiver<(NodeName, Vec<u8>)>; 3],
     disconnects: mpsc::Receiver<NodeName>,
+    verified_addresses: mpsc::Receiver<String>,
     links: mpsc::Receiver<Connection>,
 }
 
@@ -106,7 +112,9 @@ impl TestNode {
         let [(control_sender, control), (replication_sender, replication), (bulk_sender, bulk)] =
             std::array::from_fn(|_| mpsc::sync_channel(0));
         let ((disconnect_sender, disconnects), (link_sender, links)) = (mpsc::channel(), mpsc::channel());
+        let (address_sender, verified_addresses) = mpsc::channel();
         let handler = ChannelHandler {
+            verified_addresses: address_sender,
             pollers: [control_sender, replication_sender, bulk_sender].map(start_poller),
             idle_timeout: config.idle_timeout,
             disconnects: disconnect_sender,
@@ -115,7 +123,15 @@ impl TestNode {
         let name = config.name.clone();
         let config = TransportConfig { advertised_address: Some(address.clone()), ..config };
         let transport = PeerTransport::start(config, socket, Arc::new(handler)).unwrap();
-        Self { name, address, transport, lanes: [control, replication, bulk], disconnects, links }
+        Self {
+            name,
+            address,
+            transport,
+            lanes: [control, replication, bulk],
+            disconnects,
+            verified_addresses,
+            links,
+        }
     }
 
     fn set_peer(&self, name: &str, address: &str) {
@@ -212,6 +228,23 @@ fn an_unlisted_peer_is_answered() {
     first.check_round_trip(&second);
     assert_eq!(second.transport.get_advertised_address("n1"), Some(first.address.clone()));
     assert_eq!(first.transport.send("n3", Lane::Control, vec![1]), Err(SendError::Disconnected));
+}
+
+#[test]
+fn the_advertised_address_replaces_a_listed_one_only_if_that_fails() {
+    let (first, second) = start_pair(create_config("n1"));
+    let other = TestNode::start(create_config("n3"));
+    let (_proxy, proxy_address) = Proxy::start(&first.address);
+    let (refusing_proxy, refusing_address) = Proxy::start(&first.address);
+    refusing_proxy.is_refusing.store(true, SeqCst);
+    for (listed_address, expected_address) in [
+        (&other.address, &first.address),
+        (&proxy_address, &proxy_address),
+        (&refusing_address, &first.address),
+    ] {
+        second.set_peer("n1", listed_address);
+        assert_eq!(&second.verified_addresses.recv_timeout(TIMEOUT).unwrap(), expected_address);
+    }
 }
 
 #[test]

@@ -266,7 +266,11 @@ impl StateMachine for Applier {
         let (version, index) = (self.version.clone(), self.applied.index);
         outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
         self.publish_to_executor(now.monotonic, outbox);
-        outbox.push(Output::Driver(DriverInput::Applied(index, self.version.seq())));
+        outbox.push(Output::Driver(DriverInput::Applied(
+            index,
+            self.version.get_cluster_version(),
+            self.version.seq(),
+        )));
         outbox.record(Measurement::StageFinished(Stage::Apply, now.monotonic));
         outbox.record(Measurement::Memory(self.state.get_memory_usage()));
         self.entries.front().map(|_| now.monotonic)

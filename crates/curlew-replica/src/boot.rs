@@ -77,6 +77,7 @@ pub fn boot_from_disk(
         seed: random.random(),
         timeouts,
         leader_priority: config.leader_priority,
+        max_cluster_version: config.release.versions.max,
         read_seq_range,
     };
     let mut consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;

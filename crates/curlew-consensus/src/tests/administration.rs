@@ -1,7 +1,7 @@
 //! `init`, membership changes, and nodes that belong elsewhere.
 
 use curlew_protocol::link::Role;
-use curlew_types::Term;
+use curlew_types::{ClusterVersion, Term};
 
 use super::cluster::{Cluster, Route, get_name, milliseconds, seconds};
 use super::node::Node;
@@ -389,4 +389,22 @@ fn recovery_is_neither_advised_nor_allowed_while_members_run_another_release() {
     assert_eq!(cluster.wait_for_admin(id), Err(error));
     cluster.run_for(seconds(2));
     assert!(cluster.get_status(0).not_ready_reason.unwrap().contains("curlew recover"));
+}
+
+#[test]
+fn older_release_votes_only_while_it_supports_the_cluster_version() {
+    for version in [ClusterVersion::FIRST, ClusterVersion::SECOND] {
+        let mut cluster = Cluster::start(3, 1);
+        (0..3)
+            .for_each(|index| _ = cluster.call(index, |consensus, _| consensus.set_cluster_version(version)));
+        let added = cluster.add_node(0..3);
+        cluster.nodes[added].max_cluster_version = ClusterVersion::FIRST;
+        cluster.restart(added);
+        assert_eq!(add_member(&mut cluster, 0, added), Ok(()));
+        let is_voter = cluster.run_until(seconds(5), |cluster| cluster.is_ready(added));
+        assert_eq!(is_voter, version == ClusterVersion::FIRST);
+        cluster.nodes[added].max_cluster_version = ClusterVersion::SECOND;
+        cluster.restart(added);
+        cluster.wait_until_converged();
+    }
 }

@@ -2,6 +2,7 @@
 
 mod abandoned_recoveries;
 mod administration;
+mod checkpoint_sources;
 mod cluster;
 mod damaged_logs;
 mod decoding;

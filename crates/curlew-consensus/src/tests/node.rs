@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_storage::{DiskImage, LoadLimit, MemoryDisk, Wal, WalConfig};
-use curlew_types::NodeName;
+use curlew_types::{ClusterVersion, NodeName};
 
 use crate::membership::LogPosition;
 use crate::{
@@ -67,6 +67,7 @@ pub struct Node {
     pub name: NodeName,
     pub peers: BTreeMap<NodeName, String>,
     pub leader_priority: u32,
+    pub max_cluster_version: ClusterVersion,
     pub disk: MemoryDisk,
     pub checkpoint: Checkpoint,
     pub process: Option<Process>,
@@ -121,6 +122,7 @@ impl Node {
             checkpoint: Checkpoint::Absent,
             process: None,
             leader_priority: 0,
+            max_cluster_version: ClusterVersion::LATEST,
             start_count: 0,
             sync_latency: Duration::from_millis(1),
             apply_latency: Duration::from_micros(100),
@@ -149,6 +151,7 @@ impl Node {
             seed,
             timeouts: Timeouts::default(),
             leader_priority: self.leader_priority,
+            max_cluster_version: self.max_cluster_version,
             read_seq_range,
         };
         self.start_count += 1;

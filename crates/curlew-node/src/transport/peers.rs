@@ -38,6 +38,9 @@ pub trait TransportHandler: Send + Sync + 'static {
     /// Reports a handshake with `peer` that found no common cluster version. Each further dial repeats it.
     fn handle_incompatible_peer(&self, _peer: &NodeName) {}
 
+    /// Reports that a connected `peer` answers at `address`: its listed one, or else the one that it advertises.
+    fn handle_verified_address(&self, _peer: &NodeName, _address: &str) {}
+
     /// Serves a gateway's link, usually by calling [`Connection::receive_messages`] on this thread.
     fn serve_gateway_link(&self, link: Connection);
 }
@@ -252,7 +255,13 @@ impl SharedTransport {
 
     /// Closes the connections to `target` as soon as its process has died. A watch lasts no longer than the `Control`
     /// connection, so that one to an earlier process never closes the connections to its successor.
+    ///
+    /// Its dial also verifies the peer's address, which a connection that the peer has dialed does not.
     fn run_exit_watch(&self, target: &Arc<DialTarget>) {
+        let dial = |address: &str| {
+            handshake::dial(&self.config, address, Purpose::ExitWatch, Some(target.name.clone()))
+        };
+        let mut verified_address = None;
         loop {
             let mut state = self.state.lock();
             let control = loop {
@@ -264,10 +273,21 @@ impl SharedTransport {
                     None => self.has_changed.wait(&mut state),
                 }
             };
+            let advertised_address = state.routes[&target.name].advertised_address.clone();
             drop(state);
+            let result = dial(&target.address);
+            let is_new = |address: &String| verified_address.as_ref() != Some(address);
+            let answering_address = match result {
+                Ok(_) => Some(target.address.clone()).filter(is_new),
+                Err(_) => advertised_address
+                    .filter(|address| *address != target.address && is_new(address) && dial(address).is_ok()),
+            };
+            if let Some(address) = answering_address.filter(|_| self.state.lock().is_current(target)) {
+                self.handler.handle_verified_address(&target.name, &address);
+                verified_address = Some(address);
+            }
             let is_obsolete = || control.is_closed() || !self.state.lock().is_current(target);
-            if let Ok(session) =
-                handshake::dial(&self.config, &target.address, Purpose::ExitWatch, Some(target.name.clone()))
+            if let Ok(session) = result
                 && exit_watch::wait_for_close(&session.socket, self.config.keepalive_interval, is_obsolete)
                 && let Some(route) = self.state.lock().routes.get(&target.name)
             {

@@ -16,7 +16,7 @@ use curlew_consensus::{
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::{Batch, BatchId, Version};
 use curlew_storage::LogEntry;
-use curlew_types::{CallError, LogIndex, NodeName, Seq, SystemCode, Term};
+use curlew_types::{CallError, ClusterVersion, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
@@ -41,6 +41,8 @@ pub enum DriverInput {
     Peer(NodeName, Message),
     /// The connection to a peer has closed.
     PeerDisconnected(NodeName),
+    /// This peer has answered a dial to this address.
+    PeerAddressVerified(NodeName, String),
     /// A peer has sent a message of another release.
     PeerIncompatible(NodeName),
     /// A connection to a peer loses packets, which counts as this delay.
@@ -67,8 +69,8 @@ pub enum DriverInput {
     WalRead(LogIndex, Vec<LogEntry>),
     /// A write waits for disk space.
     DiskFull,
-    /// The applier has applied this entry.
-    Applied(LogIndex, Seq),
+    /// The applier has applied this entry, and its state has this cluster version and last record.
+    Applied(LogIndex, ClusterVersion, Seq),
     /// The batch of this entry was executed on another state than the applier's.
     BatchSkipped(LogIndex),
     /// The router asks for a read barrier with this id.
@@ -140,6 +142,8 @@ pub struct Driver {
     checkpoints: CheckpointScheduler,
     /// `--peers`, which overrides the membership's addresses for gateways as it does for peer connections.
     configured_addresses: BTreeMap<NodeName, String>,
+    /// Where each peer last answered. It overrides a stored address, which may be wrong or stale.
+    verified_addresses: BTreeMap<NodeName, String>,
     execution: Option<Execution>,
     stall_detector: StallDetector,
     permit_count: u32,
@@ -173,6 +177,7 @@ impl Driver {
             consensus,
             checkpoints: CheckpointScheduler::new(latest, config, seed),
             configured_addresses: config.peers.clone(),
+            verified_addresses: BTreeMap::new(),
             execution: None,
             stall_detector: StallDetector::default(),
             permit_count: 0,
@@ -333,6 +338,7 @@ impl Driver {
             peer_address: self
                 .configured_addresses
                 .get(member.name)
+                .or(self.verified_addresses.get(member.name))
                 .map_or(member.address, String::as_str)
                 .to_owned(),
             voter: member.is_voter,
@@ -387,6 +393,9 @@ impl StateMachine for Driver {
         match input {
             DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
             DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
+            DriverInput::PeerAddressVerified(peer, address) => {
+                self.verified_addresses.insert(peer, address);
+            }
             DriverInput::PeerLossDelay(peer, delay) => consensus.record_loss_delay(&peer, delay),
             DriverInput::PeerIncompatible(peer) => consensus.handle_incompatible_peer(now, peer),
             DriverInput::Propose { generation, batch } => self.propose(now, generation, batch),
@@ -403,8 +412,9 @@ impl StateMachine for Driver {
             DriverInput::Applied(..) | DriverInput::BatchSkipped(_)
                 if self.checkpoints.is_replacing_state() => {}
             DriverInput::BatchSkipped(index) => consensus.handle_skipped_batch(index),
-            DriverInput::Applied(index, seq) => {
+            DriverInput::Applied(index, cluster_version, seq) => {
                 self.stall_detector.record_progress(now);
+                consensus.set_cluster_version(cluster_version);
                 consensus.handle_applied(index);
                 consensus.record_applied_seq(seq.0);
             }

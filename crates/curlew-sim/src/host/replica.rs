@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use curlew_protocol::link::{Call, CallMode, LinkRequest};
 use curlew_replica::{
-    Applier, Checkpointer, ClockOffset, CommittedLog, Delivery, Driver, EgressCommand, Executor,
+    Applier, Checkpointer, ClockOffset, CommittedLog, Delivery, Driver, DriverInput, EgressCommand, Executor,
     ExecutorInput, Inspector, Integrations, LinkId, LinkReceiver, LogMaintainer, LogWriter,
     MIN_WATCH_WORKER_COUNT, Now, Outbox, Output, PeerMessage, QueryQueue, QueryWorker, ReplicaConfig, Router,
     RouterInput, SpeculationWorker, StateMachine, Subscriptions, WatchQueue, WatchWorker, WorkId,
@@ -431,7 +431,14 @@ impl World {
             }
             Output::Link(..) => unreachable!("link responses are delivered in batches"),
             Output::RelayLink(link, address) => self.relay_link(host, link, parse_host(&address)),
-            Output::SetPeers(peers) => replica.peers = peers.keys().map(|name| parse_host(name)).collect(),
+            Output::SetPeers(peers) => {
+                replica.peers = peers.keys().map(|name| parse_host(name)).collect();
+                // A simulated node advertises its name, which the transport verifies if the listed address fails.
+                for (name, _) in peers.into_iter().filter(|(name, address)| **name != **address) {
+                    let input = DriverInput::PeerAddressVerified(name.clone(), name.to_string());
+                    self.deliver_from_peer(host, Output::Driver(input));
+                }
+            }
             Output::ReadyToExit => replica.observations.is_ready_to_exit = true,
             Output::ShutdownStepAllowed(_) => {}
             Output::Fatal(reason) => self.handle_fatal_error(host, &reason),

@@ -1,4 +1,4 @@
-//! Open bugs: the cluster promotes a member that cannot do a voter's work. Each test asserts the right behaviour.
+//! Members that are added with a wrong address, or with an older release.
 
 use curlew_protocol::admin::AdminRequest;
 use curlew_types::ClusterVersion;
@@ -23,27 +23,25 @@ fn try_add_voter(world: &mut World, gateway: HostId, peer_address: String) -> bo
 
 /// A stored address that `--peers` has made stale has the same effect on a node whose `--peers` lacks the leader.
 #[test]
-#[should_panic(expected = "known issue: calls go to the leader's stored address")]
 fn writes_commit_after_a_member_is_added_with_another_members_address() {
     run_scenario(|world, [leader, follower, other]| {
         let (added, wrong_address) = (world.config.member_count, world.servers[other].name.to_string());
-        if try_add_voter(world, leader, wrong_address) {
-            world.faults.members.push(added);
-            world.faults.transfer_targets.push(added);
-            let name = world.servers[added].name.clone();
-            _ = world.try_admin_request(leader, AdminRequest::TransferLeader { name });
-        }
+        assert!(try_add_voter(world, leader, wrong_address));
+        world.faults.members.push(added);
+        world.faults.transfer_targets.push(added);
+        let name = world.servers[added].name.clone();
+        _ = world.try_admin_request(leader, AdminRequest::TransferLeader { name });
         world.run_for(ms(1000));
         assert!(world.servers[follower].is_ready());
+        assert_eq!(world.get_node_status(follower).leader, Some(world.servers[added].name.clone()));
         let call = world.start_mutation(follower, accept_job(0, 1));
         world.run_for(ms(15_000));
-        assert!(world.checker.has_committed(call), "known issue: calls go to the leader's stored address");
+        assert!(world.checker.has_committed(call), "calls go to the leader's stored address");
     });
 }
 
 /// A real process of that release exits when it applies the record that raised the version.
 #[test]
-#[should_panic(expected = "known issue: a node that lacks the cluster version becomes a voter")]
 fn a_node_that_lacks_the_cluster_version_does_not_become_a_voter() {
     run_scenario(|world, [leader, _, _]| {
         let applier = world.servers[leader].get_replica().unwrap().applier.machine.as_ref().unwrap();
@@ -51,6 +49,6 @@ fn a_node_that_lacks_the_cluster_version_does_not_become_a_voter() {
         let added = world.config.member_count;
         world.servers[added].release.versions.max = ClusterVersion::FIRST;
         let is_voter = try_add_voter(world, leader, world.servers[added].name.to_string());
-        assert!(!is_voter, "known issue: a node that lacks the cluster version becomes a voter");
+        assert!(!is_voter, "a node that lacks the cluster version becomes a voter");
     });
 }

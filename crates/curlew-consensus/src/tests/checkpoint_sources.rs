@@ -1,10 +1,10 @@
 //! The source and the number of a returning node's checkpoint transfers.
 
-use crate::tests::cluster::{Cluster, LinkFault, milliseconds, seconds};
-use crate::tests::disk_faults::{compact_everywhere, start_cluster};
-use crate::tests::node::Checkpoint;
-use crate::tests::operator::{readmit_member, wait_until_sealed};
-use crate::tests::sealing::{commit_on, recover_beside_majority};
+use super::cluster::{Cluster, LinkFault, milliseconds, seconds};
+use super::disk_faults::{compact_everywhere, start_cluster};
+use super::node::Checkpoint;
+use super::operator::{readmit_member, wait_until_sealed};
+use super::sealing::{commit_on, recover_beside_majority};
 
 fn get_checkpoint_index(cluster: &Cluster, index: usize) -> u64 {
     let Checkpoint::Intact(state) = &cluster.nodes[index].checkpoint else {
@@ -14,7 +14,6 @@ fn get_checkpoint_index(cluster: &Cluster, index: usize) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a voter fetches from a distant replica")]
 fn voter_that_the_majority_needs_fetches_from_the_near_leader() {
     let (mut cluster, [leader, returning, failing]) = start_cluster();
     let replica = cluster.add_ready_replica();
@@ -36,12 +35,11 @@ fn voter_that_the_majority_needs_fetches_from_the_near_leader() {
     assert_eq!(
         get_checkpoint_index(&cluster, returning),
         leader_index,
-        "known issue: a voter fetches from a distant replica"
+        "a voter fetches from a distant replica"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a readmitted node fetches a second checkpoint")]
 fn compaction_during_the_transfer_of_a_readmitted_node_does_not_repeat_it() {
     let (mut cluster, [recovered, readmitted, other]) = recover_beside_majority();
     commit_on(&mut cluster, &[readmitted, other], 3);
@@ -54,5 +52,5 @@ fn compaction_during_the_transfer_of_a_readmitted_node_does_not_repeat_it() {
     cluster.write_checkpoint(recovered, 0);
     cluster.wait_until("the node is ready", |cluster| cluster.is_ready(readmitted));
     let transfer_count = cluster.get_count("checkpoint fetched");
-    assert_eq!(transfer_count, 1, "known issue: a readmitted node fetches a second checkpoint");
+    assert_eq!(transfer_count, 1, "a readmitted node fetches a second checkpoint");
 }
