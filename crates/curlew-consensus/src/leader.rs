@@ -485,13 +485,13 @@ impl Leadership {
         context: &mut Context,
         group: &RaftGroup,
         paths: &Paths,
-        mut own: Estimate,
+        own: Estimate,
     ) -> Option<Cause> {
         let (run_time, membership) = (context.run_time, group.get_membership());
         self.placement
             .review_predecessor(run_time, own, |id| paths.compute_delay(run_time, membership.find_name(id)?));
         let mut candidates = self.list_candidates(context, group);
-        count_unreachable_members(&mut own, &mut candidates);
+        count_unreachable_members(own, &mut candidates);
         let (successor, cause) = self.placement.choose_successor(run_time, own, &candidates)?;
         let (name, estimate) = (membership.find_name(successor.id)?, successor.estimate);
         let description = match cause {

@@ -130,14 +130,10 @@ impl Placement {
     }
 }
 
-/// Makes a member the farthest from each voter that cannot reach it, if the leader or a candidate can. A member that
-/// nobody reaches is down, and favours no voter.
-pub(crate) fn count_unreachable_members(own: &mut Estimate, candidates: &mut [Candidate]) {
-    let own_mask = own.reachable_mask.unwrap_or_default();
-    let get_mask = |estimate: &Estimate| estimate.reachable_mask.unwrap_or(own_mask);
-    let union_mask = candidates.iter().fold(own_mask, |mask, candidate| mask | get_mask(&candidate.estimate));
-    for estimate in candidates.iter_mut().map(|candidate| &mut candidate.estimate).chain([own]) {
-        if get_mask(estimate) != union_mask {
+/// Makes a member that the leader with the estimate `own` reaches the farthest from each candidate that does not.
+pub(crate) fn count_unreachable_members(own: Estimate, candidates: &mut [Candidate]) {
+    for Candidate { estimate, .. } in candidates {
+        if own.reachable_mask.zip(estimate.reachable_mask).is_some_and(|(own, other)| own & !other != 0) {
             estimate.client_distance = UNREACHABLE_DELAY;
         }
     }

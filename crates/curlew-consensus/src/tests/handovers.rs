@@ -114,12 +114,12 @@ fn transfer_to_the_current_leader_outranks_a_priority_for_another_minute() {
 }
 
 #[test]
-fn leader_that_cannot_reach_a_member_hands_over_despite_its_priority() {
+fn priority_moves_the_leadership_only_to_a_voter_that_reaches_the_replica() {
     let mut cluster = start_cluster_with_priority();
     let replica = cluster.add_ready_replica();
+    assert_eq!(transfer_leadership(&mut cluster, 0, 1), Ok(()));
     cluster.blocked_links.extend([(PREFERRED_NODE, replica), (replica, PREFERRED_NODE)]);
-    cluster.run_for(seconds(10));
-    assert!(!cluster.run_until(seconds(60), |cluster| !cluster.is_ready(replica)));
+    assert!(!cluster.run_until(seconds(80), is_preferred_node_leading));
     cluster.heal();
     assert!(cluster.run_until(seconds(10), is_preferred_node_leading));
 }

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 
 use super::cluster::{Cluster, LinkFault, milliseconds, seconds};
-use super::placement::transfer_leadership;
 
 /// Where the other voters keep the entries that the restarted one has missed.
 #[derive(Clone, Copy, Debug)]
@@ -66,8 +65,6 @@ fn voter_that_reaches_only_followers_does_not_depose_their_leader() {
     let mut cluster = Cluster::start(5, 0);
     let leader = cluster.get_leader();
     let (restarted, term) = (cluster.get_others(&[leader])[0], cluster.get_status(leader).term);
-    // The leader would otherwise hand over by choice, to a voter that reaches every member.
-    assert_eq!(transfer_leadership(&mut cluster, leader, leader), Ok(()));
     cluster.kill(restarted);
     cluster.commit(5);
     cluster.blocked_links.extend([(leader, restarted), (restarted, leader)]);

@@ -48,3 +48,13 @@ fn majority_elects_beside_a_restarted_voter_whose_last_entry_cannot_arrive() {
     });
     assert!(has_committed, "known issue: a majority waits for an entry that cannot arrive");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a replica that only followers reach has no leader")]
+fn replica_that_reaches_every_follower_but_not_the_leader_serves() {
+    let (mut cluster, [leader, ..]) = start_cluster::<3>();
+    let replica = cluster.add_ready_replica();
+    cluster.blocked_links.extend([(leader, replica), (replica, leader)]);
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(replica), "known issue: a replica that only followers reach has no leader");
+}
