@@ -171,14 +171,12 @@ impl Applier {
         // Followers keep the log too, since any of them may lead by the end of a transfer.
         let reports = context.peers.get_reports_since(context.now.saturating_sub(CATCH_UP_RETENTION_TIMEOUT));
         let membership = group.get_membership();
-        let needed_indexes = reports.filter_map(|(name, report)| {
-            // A readmitted node fetches its checkpoint before it has an id, and its own indexes are of another history.
-            if report.get_successor() == Some(membership.history.epoch)
-                && membership.members.contains_key(name)
-            {
-                return Some(0);
-            }
-            (report.is_participating() && membership.contains_id(report.id)).then_some(report.commit.index)
+        let reports = reports.filter(|(name, _)| membership.members.contains_key(*name));
+        // A readmitted node installs its checkpoint before it has an id. Until then its indexes are of another history.
+        let needed_indexes = reports.filter_map(|(_, report)| match &report.seal {
+            Some(seal) => (seal.successor == Some(membership.history.epoch)).then_some(0),
+            None => (report.history == Some(membership.history) && !report.is_forked)
+                .then_some(report.commit.index),
         });
         let slowest_peer_index = needed_indexes
             .fold(u64::MAX, u64::min)
