@@ -8,3 +8,6 @@
 | "the feed is emptied when a reload finds no zones" | 1 | By reading: it injected one gap notice, which is lost if the page is changing its connection. | Each connection gets the notice. The test passes when the first is closed in place of its notice. |
 
 Both then passed 20 times, at a load average of about 60. Their final assertions and timeouts are unchanged. The failed runs had no trace, so the causes are inferred.
+
+The conformance test "subscriptions share a room" failed once on a busy machine. It required a query to see another caller's write straight after a
+reconnect, but a lagging follower may answer until the client has seen that write's event. It now waits for the event, and then makes the same checks.

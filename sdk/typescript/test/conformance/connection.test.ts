@@ -161,6 +161,8 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     client.setReachable(false);
     await client.callDirectly("append", { value: client.appendedCount++ });
     client.setReachable(true);
+    // A query may miss another caller's write until the client has seen its event.
+    await vi.waitUntil(() => second.values.length >= client.appendedCount, WAIT_OPTIONS);
     await client.checkLedger(second);
     expect(first.values).toEqual([0, 1, 2]);
   });
