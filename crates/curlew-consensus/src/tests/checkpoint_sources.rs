@@ -45,12 +45,13 @@ fn compaction_during_the_transfer_of_a_readmitted_node_does_not_repeat_it() {
     commit_on(&mut cluster, &[readmitted, other], 3);
     cluster.heal();
     wait_until_sealed(&mut cluster, &[readmitted, other]);
-    (cluster.transfer_duration, cluster.latency) = (seconds(5), milliseconds(20)..milliseconds(21));
+    cluster.transfer_duration = seconds(5);
     readmit_member(&mut cluster, recovered, readmitted).unwrap();
     cluster.wait_until("the transfer starts", |cluster| cluster.get_count("checkpoint fetched") == 1);
     commit_on(&mut cluster, &[recovered], 5);
     cluster.write_checkpoint(recovered, 0);
-    // The node has neither a seal nor an id between the install and its admission.
+    // The node has neither a seal nor an id between the install and its admission, which a slow sync delays.
+    cluster.nodes[recovered].sync_latency = milliseconds(600);
     while !cluster.run_until(milliseconds(1), |cluster| cluster.is_ready(readmitted)) {
         assert!(cluster.now < seconds(120), "{}", cluster.describe());
         cluster.write_checkpoint(recovered, 0);
