@@ -26,6 +26,8 @@ const DESTINATION_HOST_OFFSET: usize = 19;
 const DEVICE_QUEUE_PACKET_COUNT: u32 = 20_000;
 /// The queues of the load generator's device, each with a thread. It sends as many packets as all gateways together.
 const GENERATOR_QUEUE_COUNT: usize = 8;
+/// All clients have one address. Once they use half of the range for one gateway, Linux scans that half in each `connect`.
+const GENERATOR_PORT_RANGE: &str = "1024 65535";
 const MAX_DELAYED_PACKET_COUNT: usize = 200_000;
 /// The queue in front of a narrow link. Later packets are dropped.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
@@ -72,6 +74,8 @@ impl Network {
             interfaces.insert(0, Interface { device, state: Mutex::default() });
             hosts.insert(0, NetworkHost { address, namespace: Arc::new(namespace.into()) });
         }
+        // This thread is now on the load generator's host.
+        std::fs::write("/proc/sys/net/ipv4/ip_local_port_range", GENERATOR_PORT_RANGE)?;
         let interfaces: Arc<[Interface]> = interfaces.into();
         for index in 0..interfaces.len() {
             let (sender, receiver) = sync_channel(MAX_DELAYED_PACKET_COUNT);
