@@ -26,3 +26,5 @@ Two or three bytes for each such record and outcome, a count for each network th
 
 `a_caller_without_a_token_leaves_outcome_storage_to_its_own_address_group`, `one_network_stops_no_other_of_its_group_and_all_networks_stop_no_subject` and
 `a_mutation_without_a_token_names_its_network_from_the_second_cluster_version_on`.
+
+An independent model tester of the fix sent requests through a rolling upgrade from 0.4.0, its way back and its finalization, and found no wrong answer.

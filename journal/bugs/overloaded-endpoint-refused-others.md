@@ -21,3 +21,5 @@ match, or whose procedure a node does not know, as with 0.4.0, uses `$verifyRequ
 At most one request a second on each gateway takes another round trip. The holder of a gateway credential can read the endpoints' names, methods and paths.
 
 `an_overloaded_endpoint_gets_no_request_to_another_refused` and `a_request_reaches_its_endpoint_right_after_a_deploy_changes_the_routes`.
+
+An independent model tester of the fix sent requests through a rolling upgrade from 0.4.0, its way back and its finalization, and found no wrong answer.

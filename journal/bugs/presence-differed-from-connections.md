@@ -27,3 +27,12 @@ The sweep reads each online subject twice in every 30 s or more. After a move or
 
 `a_call_that_commits_after_a_deploy_is_followed_at_once`, `a_connected_subject_goes_online_again_after_a_late_call_of_the_previous_tracker`, `a_subject_that_connects_and_leaves_during_a_pause_gets_both_callbacks`,
 `a_subject_keeps_the_grace_period_of_a_lost_gateway_when_its_other_connection_ends`, `an_eviction_counts_for_the_last_connection_until_its_grace_period_ends` and `a_client_that_moves_during_a_drain_gets_the_grace_period_of_a_reconnection`.
+
+## A test of the fix
+
+An independent model tester of the fix compared the committed presence of 60 subjects with their connections, under deploys, renames, pauses, throwing functions, handovers, and kills, pauses and drains of nodes and gateways, also beside
+processes of 0.4.0. It found the third case again, across a change of leader: a subject of a killed leader's own gateway went offline after `graceMs` when its other connection ended. A new leader cannot know the lists that it never gets.
+So a subject that was online when the gateways were asked for their lists now stays online for 30 s from then, and one that really leaves in that time goes offline that much later.
+`a_subject_keeps_the_grace_period_of_a_lost_leader_when_its_other_connection_ends` shows it.
+
+Restores, also of a backup of 0.4.0, and renames with a backfill, a second deploy, a rollback or a restart gave the right state.

@@ -22,3 +22,6 @@ A connection whose `onOnline` has not committed exists only in the leader's memo
 
 `a_callback_that_throws_is_retried`, `many_failing_callbacks_are_retried_at_a_bounded_rate_and_at_once_after_a_deploy`, `a_subject_that_returns_before_its_failing_offline_callback_commits_stays_online` and
 `a_connection_whose_online_callback_keeps_failing_still_ends`. `callbacks_follow_a_subjects_first_and_last_connection` and a test of `integrations_app` now expect the retry.
+
+An independent model tester of the fix found that [a failing `onOffline` blocked `onOnline`](failing-offline-function-blocked-online.md). It also saw that, while `onOffline` exceeded the time limit for 30 subjects,
+the retries delayed the `onOffline` of other subjects by 3 to 9 s. Other mutations were not delayed.

@@ -19,3 +19,5 @@ every grace period, up to 10 minutes.
 A list takes one round trip for each 512 subjects, or for each 64 with a gateway credential. `onOffline` is late by as long as a list takes.
 
 `a_call_commits_within_3_s_while_the_node_verifies_a_long_presence_list`, `a_node_that_verifies_tokens_gets_few_at_a_time` and `a_list_that_is_still_arriving_extends_the_grace_period_by_up_to_ten_minutes`.
+
+An independent model tester of the fix found that [one subject could keep the backlog growing](token-refreshes-stopped-presence.md).

@@ -10,6 +10,6 @@ new links do not restart it. The end of a verified listing does, and so does a n
 ## Cost and test
 
 If a leader lacks the login service's keys for over an hour, the subjects of such gateways go offline until it has them. An unverified subject that leaves goes offline after at least 30 s.
-A gateway that has once presented a subject's valid token can still list that subject after the token has expired: `a_gateway_credential_keeps_no_subject_online_a_day_after_its_token_has_expired` is expected to fail.
+A gateway that had once presented a subject's valid token could still list that subject [after its expiry](listing-outlasted-its-token.md).
 
 `an_unverified_report_keeps_a_subject_online_for_less_than_a_day`.

@@ -104,15 +104,6 @@ pub(crate) fn check_expiry(expires_ms: Option<u64>, time_ms: u64) -> Result<(), 
     }
 }
 
-/// Returns the `exp` among the claims of `auth`. A delegated identity has none, because its node checks each request.
-pub(crate) fn read_expiry_ms(auth: &Auth) -> Option<u64> {
-    #[derive(Deserialize)]
-    struct ExpiryClaim {
-        exp: f64,
-    }
-    auth.claims.to_value::<ExpiryClaim>().ok().map(|claims| convert_to_ms(claims.exp))
-}
-
 #[derive(Deserialize)]
 struct KnownClaims {
     sub: Arc<str>,

@@ -43,7 +43,7 @@ pub struct PresenceReport {
     pub list: ListId,
     /// Each with the index of its declaration in the request.
     pub changes: Vec<(u8, PresenceChange)>,
-    /// For how long the shard has had more changes than it could report. The leader extends grace periods by that.
+    /// The age of the oldest change that did not fit into this report. The leader extends grace periods by that.
     #[serde(default)]
     pub backlog_ms: u64,
 }

@@ -86,6 +86,9 @@ impl InternalCall<'_, '_> {
             }
             (SET_PRESENCE_PROCEDURE, _) => match decode_arguments(arguments)? {
                 SetPresenceArguments::Change(change) => _ = self.transaction.set_presence(&change)?,
+                SetPresenceArguments::MarkUndetermined(change) => {
+                    self.transaction.mark_undetermined(&change.name, &change.subject)?
+                }
                 SetPresenceArguments::Transfer { start } => {
                     return Ok(encode_result(&self.transaction.transfer_subjects(&start)?));
                 }

@@ -97,6 +97,15 @@ impl Auth {
         iat_ms.or(iat.map(|seconds| seconds * 1000.0)).unwrap_or(0.0) as u64
     }
 
+    /// Returns the Unix time of the token's `exp`. A delegated identity has none, because its node checks each request.
+    pub fn get_expiry_time_ms(&self) -> Option<u64> {
+        #[derive(Deserialize)]
+        struct ExpiryClaim {
+            exp: f64,
+        }
+        self.claims.to_value::<ExpiryClaim>().ok().map(|claims| (claims.exp * 1000.0) as u64)
+    }
+
     /// Fails with `token_revoked` if `get_revocation_time_ms` returns, for the caller's subject, a time by
     /// which its token was issued.
     #[inline]

@@ -12,7 +12,7 @@ use super::bulk_targets::{BulkTargets, SessionStep};
 use super::output::{DisconnectReason, LinkId, Output, OutputQueue};
 use super::upstream::{Upstream, is_excluded_node};
 use crate::LinkTarget;
-use crate::token::{check_expiry, read_expiry_ms};
+use crate::token::check_expiry;
 
 const MAX_ADMIN_LINKS: usize = 64;
 /// A request may take any time, but its node must keep sending statuses.
@@ -56,9 +56,9 @@ impl AdminLinks {
     ) {
         let (token_expires_ms, step) = match &message {
             LinkRequest::Admin { auth, request, .. } => {
-                (read_expiry_ms(auth), SessionStep::from_request(request))
+                (auth.get_expiry_time_ms(), SessionStep::from_request(request))
             }
-            LinkRequest::CheckRevocation { auth, .. } => (read_expiry_ms(auth), None),
+            LinkRequest::CheckRevocation { auth, .. } => (auth.get_expiry_time_ms(), None),
             _ => unreachable!("no other request has a link of its own"),
         };
         let session_target = step.and_then(|step| self.bulk_targets.renew_target(now, step));

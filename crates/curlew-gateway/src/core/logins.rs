@@ -15,7 +15,7 @@ use super::operation_queue::{Operation, OperationKind};
 use super::output::{ConnectionId, DisconnectReason};
 use super::shard::ShardState;
 use super::{admission, closing, deadlines, frames, operations};
-use crate::token::{Identity, check_expiry, create_expiry_error, read_expiry_ms};
+use crate::token::{Identity, check_expiry, create_expiry_error};
 
 pub(super) fn poll_token(shard: &mut ShardState) -> Option<(ConnectionId, String)> {
     shard.logins.pop_token()
@@ -97,7 +97,7 @@ pub(super) fn update_token_time(shard: &mut ShardState) {
     // The delay of statuses varies, which must not cause a pass over all connections.
     if lead_ms > previous_lead_ms.unwrap_or(0) + STATUS_INTERVAL_MS {
         shard.calls.fail_matching_held_calls(DisconnectReason::Unreachable, |call| {
-            check_expiry(read_expiry_ms(&call.auth), cluster_time_ms).is_err()
+            check_expiry(call.auth.get_expiry_time_ms(), cluster_time_ms).is_err()
         });
         for id in shard.connections.keys().collect::<Vec<_>>() {
             deadlines::update_timer(shard, id);

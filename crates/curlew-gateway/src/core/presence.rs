@@ -1,6 +1,8 @@
 //! Tells the leader which subjects have a connection to this shard. It holds nothing unless the leader asks for that.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+mod change_queue;
+
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use curlew_types::Auth;
 use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
 use slotmap::SecondaryMap;
 
+use self::change_queue::{ChangeQueue, ListKey};
 use super::{ConnectionId, LinkId, Output};
 
 /// A leader repeats its request ten times a second, so a shard reports up to 40,000 subjects a second.
@@ -46,11 +49,11 @@ struct SubjectList {
     allowed_change_count: usize,
     /// The identity under which each listed connection counts.
     connections: SecondaryMap<ConnectionId, Arc<Auth>>,
-    /// By a declaration's index and a subject. Never iterated, so its order cannot affect behaviour.
-    listings: HashMap<(u8, Arc<str>), Listing>,
-    unsent: VecDeque<(u8, PresenceChange)>,
-    /// The first of the reports in a row that have left changes in `unsent`.
-    backlog_started_at: Option<Duration>,
+    /// Never iterated, so its order cannot affect behaviour.
+    listings: HashMap<ListKey, Listing>,
+    unsent: ChangeQueue,
+    /// Whether the last report has left changes in `unsent`.
+    has_backlog: bool,
     /// When to report these subjects again. The set is never iterated.
     retry: Option<(Duration, HashSet<Arc<str>>)>,
 }
@@ -63,7 +66,7 @@ struct Listing {
 }
 
 /// Returns the keys of [`SubjectList::listings`] under which `auth` counts.
-fn list_keys<'a>(request: &'a PresenceRequest, auth: &'a Auth) -> impl Iterator<Item = (u8, Arc<str>)> + 'a {
+fn list_keys<'a>(request: &'a PresenceRequest, auth: &'a Auth) -> impl Iterator<Item = ListKey> + 'a {
     let presences =
         (0..).zip(&request.presences).filter(|(_, (_, presence))| presence.includes_roles(&auth.roles));
     presences.filter_map(|(index, _)| Some((index, auth.subject.clone()?)))
@@ -71,12 +74,12 @@ fn list_keys<'a>(request: &'a PresenceRequest, auth: &'a Auth) -> impl Iterator<
 
 /// A node that verifies the token takes the roles from it, and a trusting one needs no claims. With both, a full report
 /// could exceed the number of values that a node accepts from a gateway credential.
-fn create_connected_change(auth: &Auth, sends_claims: bool) -> PresenceChange {
+fn create_reported_auth(auth: &Auth, sends_claims: bool) -> Arc<Auth> {
     let subject = auth.subject.clone();
-    PresenceChange::Connected(Arc::new(match sends_claims {
+    Arc::new(match sends_claims {
         true => Auth { subject, claims: auth.claims.clone(), ..Auth::ANONYMOUS },
         false => Auth { subject, roles: auth.roles.clone(), ..Auth::ANONYMOUS },
-    }))
+    })
 }
 
 impl PresenceReporter {
@@ -108,8 +111,8 @@ impl PresenceReporter {
             allowed_change_count: MAX_CHANGES_PER_REQUEST,
             connections: SecondaryMap::new(),
             listings: HashMap::new(),
-            unsent: VecDeque::new(),
-            backlog_started_at: None,
+            unsent: ChangeQueue::default(),
+            has_backlog: false,
             retry: None,
         }));
         connections.for_each(|(id, auth)| self.set_identity(id, auth));
@@ -119,8 +122,12 @@ impl PresenceReporter {
     pub fn set_identity(&mut self, id: ConnectionId, auth: &Arc<Auth>) {
         let Some(list) = &mut self.list else { return };
         for key in list_keys(&list.request, auth) {
-            // It is reported even if the subject is listed, because a node may have refused the earlier token.
-            list.unsent.push_back((key.0, create_connected_change(auth, self.sends_claims)));
+            // It is reported even if the subject is listed, because the earlier token may be refused, or expire first.
+            list.unsent.push_connection(
+                list.requested_at,
+                key.clone(),
+                create_reported_auth(auth, self.sends_claims),
+            );
             list.listings.entry(key).or_default().connection_count += 1;
         }
         if let Some(previous) = list.connections.insert(id, Arc::clone(auth)) {
@@ -158,52 +165,50 @@ impl PresenceReporter {
                 && self.awaited_link != leader_link
         })?;
         // Even an empty list must replace the shard's previous one.
+        let subject_count = list.unsent.get_subject_count();
         let is_due = list
             .reported_at
-            .is_none_or(|reported_at| reported_at + REPORT_INTERVAL <= now && !list.unsent.is_empty());
-        (is_due || list.backlog_started_at.is_some() || list.unsent.len() >= MAX_CHANGES_PER_REPORT).then(
-            || {
-                (list.reported_at, self.awaited_link) = (Some(now), leader_link);
-                let changes = list.take_changes(self.sends_claims);
-                list.backlog_started_at =
-                    (!list.unsent.is_empty()).then(|| list.backlog_started_at.unwrap_or(now));
-                let backlog_ms =
-                    list.backlog_started_at.map_or(0, |started_at| (now - started_at).as_millis() as u64);
-                let report = PresenceReport {
-                    generation: list.request.generation,
-                    list: self.last_id,
-                    changes,
-                    backlog_ms,
-                };
-                let requests = vec![LinkRequest::Presence(report), LinkRequest::SpentCredits(REPORT_CREDITS)];
-                Output::Send { link: list.link, requests }
-            },
-        )
+            .is_none_or(|reported_at| reported_at + REPORT_INTERVAL <= now && subject_count > 0);
+        (is_due || list.has_backlog || subject_count >= MAX_CHANGES_PER_REPORT).then(|| {
+            (list.reported_at, self.awaited_link) = (Some(now), leader_link);
+            let changes = list.take_changes(now, self.sends_claims);
+            let oldest_time = list.unsent.get_oldest_time();
+            list.has_backlog = oldest_time.is_some();
+            let backlog_ms =
+                oldest_time.map_or(0, |queued_at| now.saturating_sub(queued_at).as_millis() as u64);
+            let report = PresenceReport {
+                generation: list.request.generation,
+                list: self.last_id,
+                changes,
+                backlog_ms,
+            };
+            let requests = vec![LinkRequest::Presence(report), LinkRequest::SpentCredits(REPORT_CREDITS)];
+            Output::Send { link: list.link, requests }
+        })
     }
 }
 
 impl SubjectList {
     /// Removes the changes of the next report.
-    fn take_changes(&mut self, sends_claims: bool) -> Vec<(u8, PresenceChange)> {
-        let mut token_count = 0;
-        let fitting_changes = self
-            .unsent
-            .iter()
-            .take(MAX_CHANGES_PER_REPORT.min(self.allowed_change_count))
-            .take_while(|(_, change)| {
-                token_count += usize::from(sends_claims && matches!(change, PresenceChange::Connected(_)));
-                token_count <= MAX_TOKENS_PER_REPORT
-            });
-        let change_count = fitting_changes.count();
-        self.allowed_change_count -= change_count;
-        self.unsent.drain(..change_count).collect()
+    fn take_changes(&mut self, now: Duration, sends_claims: bool) -> Vec<(u8, PresenceChange)> {
+        let (mut changes, mut token_count) = (Vec::new(), 0);
+        while changes.len() < MAX_CHANGES_PER_REPORT.min(self.allowed_change_count)
+            && token_count < MAX_TOKENS_PER_REPORT
+            && let Some(change) = self.unsent.pop_change(now)
+        {
+            token_count += usize::from(sends_claims && matches!(change.1, PresenceChange::Connected(_)));
+            changes.push(change);
+        }
+        self.allowed_change_count -= changes.len();
+        changes
     }
 
     fn queue_due_retries(&mut self, now: Duration, sends_claims: bool) {
         let Some((_, subjects)) = self.retry.take_if(|(retry_at, _)| *retry_at <= now) else { return };
         for auth in self.connections.values() {
-            let keys = list_keys(&self.request, auth).filter(|(_, subject)| subjects.contains(subject));
-            self.unsent.extend(keys.map(|(index, _)| (index, create_connected_change(auth, sends_claims))));
+            for key in list_keys(&self.request, auth).filter(|(_, subject)| subjects.contains(subject)) {
+                self.unsent.push_connection(now, key, create_reported_auth(auth, sends_claims));
+            }
         }
     }
 
@@ -219,7 +224,7 @@ impl SubjectList {
                 let create_change =
                     if expects_reconnection { PresenceChange::Evicted } else { PresenceChange::Disconnected };
                 self.listings.remove(&key);
-                self.unsent.push_back((key.0, create_change(key.1)));
+                self.unsent.push_disconnection(now, key.clone(), create_change(key.1));
             }
         }
     }
@@ -227,21 +232,72 @@ impl SubjectList {
 
 #[cfg(test)]
 mod tests {
+    use curlew_types::Payload;
     use slotmap::SlotMap;
 
     use super::*;
 
     const LINK: LinkId = LinkId(1);
 
-    /// Returns a reporter to a node that verifies tokens, with `connection_count` connections of one subject.
+    fn create_auth(subject: &str, token_number: usize) -> Arc<Auth> {
+        let claims = Payload::from_value(&token_number).unwrap();
+        Arc::new(Auth { subject: Some(subject.into()), claims, ..Auth::ANONYMOUS })
+    }
+
+    /// Returns a reporter to a node that verifies tokens, with `connection_count` connections and tokens of one subject.
     fn create_reporter(connection_count: usize) -> (PresenceReporter, Vec<ConnectionId>) {
         let (mut reporter, mut connections) = (PresenceReporter::new(1, true), SlotMap::with_key());
         let ids = Vec::from_iter((0..connection_count).map(|_| connections.insert(())));
         let presences = vec![("drivers".into(), serde_json::from_str("{}").unwrap())];
-        let auth = Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS });
+        let auths = Vec::from_iter((0..connection_count).map(|number| create_auth("ann", number)));
         let request = Arc::new(PresenceRequest { generation: 1, presences });
-        reporter.handle_request(Duration::ZERO, LINK, request, ids.iter().map(|id| (*id, &auth)));
+        reporter.handle_request(Duration::ZERO, LINK, request, ids.iter().copied().zip(&auths));
         (reporter, ids)
+    }
+
+    fn take_acknowledged_report(reporter: &mut PresenceReporter, now: Duration) -> PresenceReport {
+        let Some(Output::Send { mut requests, .. }) = reporter.take_report(now, Some(LINK)) else {
+            panic!("expected a report");
+        };
+        reporter.acknowledge_report(LINK);
+        let LinkRequest::Presence(report) = requests.remove(0) else { panic!("expected a report") };
+        report
+    }
+
+    #[test]
+    fn repeated_refreshes_and_reconnections_add_no_changes() {
+        for stays_connected in [false, true] {
+            let (mut reporter, ids) = create_reporter(1);
+            for number in 0..1_000 {
+                reporter.set_identity(ids[0], &create_auth("ann", number % 3));
+                if number % 2 == usize::from(!stays_connected) {
+                    reporter.remove_connection(Duration::ZERO, ids[0], false);
+                }
+            }
+            let connections = (0..3).map(|number| (0, PresenceChange::Connected(create_auth("ann", number))));
+            let disconnection = (!stays_connected).then(|| (0, PresenceChange::Disconnected("ann".into())));
+            let report = take_acknowledged_report(&mut reporter, Duration::ZERO);
+            assert_eq!(report.changes, Vec::from_iter(connections.chain(disconnection)));
+        }
+    }
+
+    #[test]
+    fn the_tokens_of_one_subject_delay_no_other_subject() {
+        let (mut reporter, ids) = create_reporter(1_000);
+        take_acknowledged_report(&mut reporter, Duration::ZERO);
+        reporter.set_identity(ids[0], &create_auth("bob", 0));
+        let report = take_acknowledged_report(&mut reporter, Duration::from_secs(5));
+        assert!(report.changes.contains(&(0, PresenceChange::Connected(create_auth("bob", 0)))));
+        assert_eq!(report.backlog_ms, 0);
+    }
+
+    #[test]
+    fn the_backlog_is_the_age_of_the_oldest_unreported_change() {
+        let (mut reporter, ids) = create_reporter(100);
+        for (number, id) in ids.into_iter().enumerate() {
+            reporter.set_identity(id, &create_auth(&number.to_string(), number));
+        }
+        assert_eq!(take_acknowledged_report(&mut reporter, Duration::from_secs(5)).backlog_ms, 5_000);
     }
 
     #[test]
@@ -265,7 +321,10 @@ mod tests {
             let (mut reporter, ids) = create_reporter(2);
             reporter.remove_connection(Duration::ZERO, ids[0], true);
             reporter.remove_connection(Duration::from_secs(delay_s), ids[1], false);
-            assert_eq!(reporter.list.unwrap().unsent.back(), Some(&(0, expected)));
+            assert_eq!(
+                take_acknowledged_report(&mut reporter, Duration::ZERO).changes.last(),
+                Some(&(0, expected))
+            );
         }
     }
 }

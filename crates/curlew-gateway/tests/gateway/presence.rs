@@ -34,8 +34,8 @@ fn connect_subject(connection_count: usize) -> Simulation {
         let index = simulation.add_client(None);
         simulation.clients[index].features.moves = true;
         simulation.reconnect(index, create_token("ann"));
+        simulation.run_for_ms(500);
     }
-    simulation.run_for_ms(500);
     assert_eq!(std::mem::take(&mut simulation.cluster.presence_changes).len(), connection_count);
     simulation
 }

@@ -312,7 +312,10 @@ impl Integrations {
             self.actions.stop_claiming();
         }
         self.actions.advance_attempts(now, version, calls);
-        presence_calls.extend(self.presence.iter_mut().flat_map(|tracker| tracker.take_calls(now, version)));
+        if let Some(tracker) = &mut self.presence {
+            tracker.expire_listings(now, time_ms);
+            presence_calls.extend(tracker.take_calls(now, version));
+        }
         for call in presence_calls {
             calls.push_mutation(&call.format_procedure(), &call.clone(), Purpose::Presence(call));
         }

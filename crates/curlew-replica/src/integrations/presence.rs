@@ -18,7 +18,7 @@ use curlew_types::limits::MIN_RECONNECTION_GRACE_MS;
 use curlew_types::{CallError, CallResult, CallbackKind, ErrorOutcome, Presence};
 use serde::Serialize;
 
-use super::subject_lists::{ListEntries, SubjectLists};
+use super::subject_lists::{ListEntries, ListKey, SubjectLists};
 use crate::LinkId;
 
 const RECONNECTION_GRACE: Duration = Duration::from_millis(MIN_RECONNECTION_GRACE_MS);
@@ -33,7 +33,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_SYSTEM_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The longest delay after a callback's own failure is a second for each failing subject, and at least this.
 const MAX_CALLBACK_RETRY_DELAY: Duration = Duration::from_secs(60);
-/// See [`Subject::may_skip_callback`]. The delays between this many runs add up to 51 s.
+/// See [`Subject::create_fallback_call`]. The delays between this many runs add up to 51 s.
 const MIN_FAILURES_BEFORE_SKIP: u32 = 10;
 /// A sweep covers 1.2 million stored subjects within [`RECONNECTION_GRACE`].
 const MAX_SUBJECTS_PER_SWEEP_STEP: usize = 4096;
@@ -74,19 +74,36 @@ struct Subject {
     check_at: Option<Duration>,
     /// Whether it has connected since it was last known to be online. Even the shortest connection runs `onOnline`.
     has_connected: bool,
+    /// Whether it has gone online since the gateways were asked for their lists. Otherwise it may have a connection to
+    /// one that has failed before it could answer.
+    has_gone_online: bool,
     has_running_call: bool,
     /// The calls in a row that have failed for a reason of the system.
     system_failure_count: u32,
-    /// Whether it last went online without the effects of `onOnline`.
+    /// Whether its last check found it [`SubjectState::Undetermined`].
+    is_undetermined: bool,
+    /// Whether its last connection has ended without a commit of `onOnline`.
     has_skipped_online: bool,
 }
 
 impl Subject {
-    /// Returns whether a change to `is_online` may commit without its callback, which keeps failing. That is so only for
-    /// a connection that has ended without a commit of `onOnline`, so that `onOffline` still runs for it.
-    fn may_skip_callback(&self, now: Duration, is_online: bool) -> bool {
-        self.link_count == 0 && self.offline_at <= now && (is_online || self.has_skipped_online)
+    /// Returns the call that keeps the callback of `change`, which keeps failing, from blocking the other one, if any.
+    fn create_fallback_call(&self, now: Duration, change: PresenceArguments) -> Option<SetPresenceArguments> {
+        let has_left = self.link_count == 0 && self.offline_at <= now;
+        match change.is_online {
+            true => has_left.then_some(SetPresenceArguments::MarkUndetermined(change)),
+            // It may fail only for lack of the effects of `onOnline`.
+            false if has_left && self.has_skipped_online => Some(SetPresenceArguments::Change(change)),
+            false => (!self.is_undetermined).then_some(SetPresenceArguments::MarkUndetermined(change)),
+        }
     }
+}
+
+/// The runs in a row of one callback that have thrown or passed a limit.
+#[derive(Default)]
+struct CallbackFailures {
+    is_online: bool,
+    count: u32,
 }
 
 /// The calls that pass the subjects of dropped presences on. No subject is checked meanwhile. The first reply also
@@ -112,14 +129,16 @@ pub struct PresenceTracker {
     /// When the gateways were asked for their full lists.
     requested_at: Duration,
     lists: SubjectLists,
+    /// When to look for listings whose tokens have expired.
+    expire_listings_at: Duration,
     transfer: Transfer,
     sweep: Sweep,
     /// Those that a link lists, and those that may not be committed as offline yet.
     subjects: BTreeMap<SubjectKey, Subject>,
     /// When to compare each subject with the committed state.
     checks: BTreeSet<(Duration, SubjectKey)>,
-    /// The subjects whose callback has thrown or passed a limit, each with the number of such runs in a row.
-    failure_counts: BTreeMap<SubjectKey, u32>,
+    /// The subjects whose callback is failing.
+    failure_counts: BTreeMap<SubjectKey, CallbackFailures>,
     /// The hash of the code that had those failures.
     bundle_hash: Option<u128>,
     running_call_count: usize,
@@ -144,6 +163,7 @@ impl PresenceTracker {
             request,
             requested_at: now,
             lists: SubjectLists::default(),
+            expire_listings_at: now,
             transfer: Transfer { next_call: Some((now, Bytes::new())), has_running_call: false },
             sweep: Sweep::default(),
             subjects: BTreeMap::new(),
@@ -162,8 +182,13 @@ impl PresenceTracker {
         for (key, subject) in previous.subjects {
             if subject.has_running_call || subject.has_connected {
                 let offline_at = self.compute_unlisted_deadline(&key.0);
-                *self.schedule_check(key, now) =
-                    Subject { link_count: 0, offline_at, check_at: Some(now), ..subject };
+                *self.schedule_check(key, now) = Subject {
+                    link_count: 0,
+                    offline_at,
+                    check_at: Some(now),
+                    has_gone_online: false,
+                    ..subject
+                };
             }
         }
     }
@@ -207,10 +232,15 @@ impl PresenceTracker {
                     continue;
                 }
                 PresenceChange::Connected(auth) => {
-                    if let Some(subject) =
-                        auth.subject.clone().filter(|_| presence.includes_roles(&auth.roles))
-                        && listed.insert((index, Arc::clone(&subject)))
-                    {
+                    let Some(subject) = auth.subject.clone().filter(|_| presence.includes_roles(&auth.roles))
+                    else {
+                        continue;
+                    };
+                    let (expiry_ms, previous_count) =
+                        (auth.get_expiry_time_ms().unwrap_or(u64::MAX), listed.len());
+                    let listed_expiry_ms = listed.entry((index, Arc::clone(&subject))).or_default();
+                    *listed_expiry_ms = expiry_ms.max(*listed_expiry_ms);
+                    if listed.len() > previous_count {
                         let subject = self.schedule_check((name.clone(), subject), now);
                         (subject.link_count, subject.has_connected) = (subject.link_count + 1, true);
                         subject.offline_at = now;
@@ -218,7 +248,7 @@ impl PresenceTracker {
                     continue;
                 }
             };
-            if let Some(entry) = listed.take(&(index, subject)) {
+            if let Some((entry, _)) = listed.remove_entry(&(index, subject)) {
                 self.remove_listing(now, entry, min_grace);
             }
         }
@@ -233,6 +263,17 @@ impl PresenceTracker {
         }
     }
 
+    /// Ends the listings whose tokens have expired by the cluster time `time_ms`. A gateway closes such connections
+    /// itself, but one with a gateway credential is not trusted to.
+    pub(super) fn expire_listings(&mut self, now: Duration, time_ms: u64) {
+        if self.expire_listings_at <= now {
+            self.expire_listings_at = now + SWEEP_INTERVAL;
+            for entry in self.lists.take_expired_entries(time_ms) {
+                self.remove_listing(now, entry, RECONNECTION_GRACE);
+            }
+        }
+    }
+
     /// Ends the list of `link`.
     pub fn close_link(&mut self, now: Duration, link: LinkId) {
         let entries = self.lists.close_list(link);
@@ -241,10 +282,10 @@ impl PresenceTracker {
 
     /// The gateway may be alive, and its clients may be moving to another, so they get a longer grace period.
     fn remove_list(&mut self, now: Duration, entries: ListEntries) {
-        entries.into_iter().for_each(|entry| self.remove_listing(now, entry, RECONNECTION_GRACE));
+        entries.into_keys().for_each(|entry| self.remove_listing(now, entry, RECONNECTION_GRACE));
     }
 
-    fn remove_listing(&mut self, now: Duration, (index, subject): (u8, Arc<str>), min_grace: Duration) {
+    fn remove_listing(&mut self, now: Duration, (index, subject): ListKey, min_grace: Duration) {
         let (name, presence) = &self.request.presences[usize::from(index)];
         let offline_at = now + min_grace.max(Duration::from_millis(presence.get_grace_ms()));
         let subject = self.schedule_check((name.clone(), subject), offline_at);
@@ -380,13 +421,18 @@ impl PresenceTracker {
             return None;
         }
         let state = version.get_subject_state(&key.0, &key.1);
+        let min_offline_at =
+            if subject.has_gone_online { Duration::ZERO } else { self.requested_at + RECONNECTION_GRACE };
+        subject.is_undetermined = state == SubjectState::Undetermined;
         subject.has_connected &= is_declared && state != SubjectState::Online;
-        let (is_online, offline_at) =
-            (subject.link_count > 0 || subject.has_connected, subject.offline_at + backlog);
+        let (is_online, offline_at) = (
+            subject.link_count > 0 || subject.has_connected,
+            subject.offline_at.max(min_offline_at) + backlog,
+        );
         let is_change = match state {
             SubjectState::Offline => is_online,
             SubjectState::Online => !is_online && offline_at <= now,
-            SubjectState::Inherited => is_online || offline_at <= now,
+            SubjectState::Undetermined => is_online || offline_at <= now,
         };
         if is_change {
             subject.has_running_call = true;
@@ -414,9 +460,12 @@ impl PresenceTracker {
         call: PresenceCall,
         reply: &CallResult,
     ) -> Option<PresenceCall> {
-        let (change, has_callback) = match call {
-            PresenceCall::Callback(change) => (change, true),
-            PresenceCall::Builtin(SetPresenceArguments::Change(change)) => (change, false),
+        let has_callback = matches!(call, PresenceCall::Callback(_));
+        let (change, is_mark) = match call {
+            PresenceCall::Callback(change) | PresenceCall::Builtin(SetPresenceArguments::Change(change)) => {
+                (change, false)
+            }
+            PresenceCall::Builtin(SetPresenceArguments::MarkUndetermined(change)) => (change, true),
             PresenceCall::Builtin(SetPresenceArguments::Transfer { start }) => {
                 self.finish_transfer_call(now, start, reply);
                 return None;
@@ -425,23 +474,30 @@ impl PresenceTracker {
         let key = (change.name.clone(), Arc::clone(&change.subject));
         let subject = self.subjects.get_mut(&key).expect("a subject with a call is tracked");
         let delay = match reply {
+            Ok(_) if is_mark => {
+                if change.is_online {
+                    (subject.has_connected, subject.has_skipped_online) = (subject.link_count > 0, true);
+                }
+                Duration::ZERO
+            }
             Ok(_) => {
-                (subject.system_failure_count, subject.has_skipped_online) =
-                    (0, change.is_online && !has_callback);
+                (subject.system_failure_count, subject.has_skipped_online) = (0, false);
+                subject.has_gone_online = change.is_online;
                 self.failure_counts.remove(&key);
                 Duration::ZERO
             }
             Err(error) if has_callback && is_callback_failure(error) => {
                 let max_delay =
                     MAX_CALLBACK_RETRY_DELAY.max(Duration::from_secs(self.failure_counts.len() as u64));
-                let failure_count = self.failure_counts.entry(key.clone()).or_default();
-                *failure_count += 1;
-                if *failure_count >= MIN_FAILURES_BEFORE_SKIP
-                    && subject.may_skip_callback(now, change.is_online)
+                let failures = self.failure_counts.entry(key.clone()).or_default();
+                let count = if failures.is_online == change.is_online { failures.count + 1 } else { 1 };
+                *failures = CallbackFailures { is_online: change.is_online, count };
+                if count >= MIN_FAILURES_BEFORE_SKIP
+                    && let Some(arguments) = subject.create_fallback_call(now, change)
                 {
-                    return Some(PresenceCall::Builtin(SetPresenceArguments::Change(change)));
+                    return Some(PresenceCall::Builtin(arguments));
                 }
-                compute_retry_delay(*failure_count, max_delay)
+                compute_retry_delay(count, max_delay)
             }
             Err(_) => {
                 subject.system_failure_count += 1;

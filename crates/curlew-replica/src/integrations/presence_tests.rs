@@ -99,6 +99,14 @@ impl Fixture {
         self.report_change(link, PresenceChange::Connected(Arc::new(auth)));
     }
 
+    /// Reports `ann` with a token that expires `expiry_s` after the start. Only a gateway credential's reports have claims.
+    fn connect_with_verified_token(&mut self, link: u64, expiry_s: u64) {
+        let claims = Payload::from_json(format!(r#"{{"exp": {}}}"#, START_MS / 1000 + expiry_s)).unwrap();
+        let auth =
+            Auth { subject: Some("ann".into()), roles: vec!["driver".into()], claims, ..Auth::ANONYMOUS };
+        self.report_change(link, PresenceChange::Connected(Arc::new(auth)));
+    }
+
     fn disconnect_subject(&mut self, link: u64, subject: &str) {
         self.report_change(link, PresenceChange::Disconnected(subject.into()));
     }
@@ -147,6 +155,7 @@ impl Fixture {
     fn run_tracker(&mut self, duration_s: u64) -> Vec<String> {
         for _ in 0..duration_s * 10 {
             self.now += Duration::from_millis(100);
+            self.tracker.expire_listings(self.now, START_MS + self.now.as_millis() as u64);
             let calls = self.tracker.take_calls(self.now, &self.state.publish());
             self.finish_calls(calls);
         }
@@ -293,6 +302,52 @@ fn a_subject_that_returns_before_its_failing_offline_callback_commits_stays_onli
 }
 
 #[test]
+fn a_subject_whose_offline_callback_keeps_failing_gets_its_online_callback_when_it_returns() {
+    for replaces_leader in [false, true] {
+        let mut fixture = Fixture::with_online_subject();
+        fixture.fail_callbacks("onOffline");
+        for _ in 0..2 {
+            fixture.disconnect_subject(1, "ann");
+            assert_eq!(fixture.run_tracker(60), NO_CALLS);
+            if replaces_leader {
+                fixture.replace_leader();
+            }
+            fixture.connect_subject(1, "ann");
+            assert_eq!(fixture.run_tracker(1), ["drivers.onOnline"]);
+        }
+    }
+}
+
+#[test]
+fn a_subject_whose_online_callback_was_skipped_gets_it_when_it_returns() {
+    for replaces_leader in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.fail_callbacks("");
+        fixture.connect_subject(1, "ann");
+        fixture.disconnect_subject(1, "ann");
+        assert_eq!(fixture.run_tracker(60), NO_CALLS);
+        fixture.fail_callbacks("onOffline");
+        if replaces_leader {
+            fixture.replace_leader();
+        }
+        fixture.connect_subject(1, "ann");
+        assert_eq!(fixture.run_tracker(1), ["drivers.onOnline"]);
+    }
+}
+
+#[test]
+fn the_failures_of_one_callback_do_not_delay_the_retries_of_the_other() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.fail_callbacks("");
+    fixture.disconnect_subject(1, "ann");
+    fixture.run_tracker(600);
+    fixture.connect_subject(1, "ann");
+    fixture.run_tracker(1);
+    fixture.failure = None;
+    assert_eq!(fixture.run_tracker(2), ["drivers.onOnline"]);
+}
+
+#[test]
 fn a_connection_whose_online_callback_keeps_failing_still_ends() {
     for (suffix, failure_duration_s, expected) in [
         ("onOnline", 20, &["drivers.onOnline", "drivers.onOffline"][..]),
@@ -347,6 +402,19 @@ fn a_subject_keeps_the_grace_period_of_a_lost_gateway_when_its_other_connection_
     }
 }
 
+#[test]
+fn a_subject_keeps_the_grace_period_of_a_lost_leader_when_its_other_connection_ends() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.replace_leader();
+    for subject in ["ann", "bob"] {
+        fixture.connect_subject(2, subject);
+        fixture.disconnect_subject(2, subject);
+    }
+    // `bob` was offline, so the lost leader's gateway has no connection of his that counts.
+    assert_eq!(fixture.run_tracker(29), ["drivers.onOnline", "drivers.onOffline"]);
+    assert_eq!(fixture.run_tracker(2), ["drivers.onOffline"]);
+}
+
 /// Makes a new leader run `send_reports` every 3 s, and returns the minutes after which `ann` goes offline.
 fn measure_offline_delay(send_reports: impl Fn(&mut Fixture)) -> Option<u64> {
     let mut fixture = Fixture::with_online_subject();
@@ -393,18 +461,25 @@ fn a_subject_of_a_dropped_presence_gets_its_offline_callback() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a listing outlasts the token that it was verified with")]
 fn a_gateway_credential_keeps_no_subject_online_a_day_after_its_token_has_expired() {
     let mut fixture = Fixture::new();
-    // Only a token that the node has verified for such a gateway has claims here.
-    let claims = Payload::from_json(format!(r#"{{"exp": {}}}"#, START_MS / 1000 + 60)).unwrap();
-    let auth = Auth { subject: Some("ann".into()), roles: vec!["driver".into()], claims, ..Auth::ANONYMOUS };
-    fixture.report_change(1, PresenceChange::Connected(Arc::new(auth)));
+    fixture.connect_with_verified_token(1, 60);
     assert_eq!(fixture.run_tracker(1), ["drivers.onOnline"]);
     fixture.now += Duration::from_secs(24 * 3600);
-    assert_eq!(
-        fixture.run_tracker(120),
-        ["drivers.onOffline"],
-        "known issue: a listing outlasts the token that it was verified with"
-    );
+    assert_eq!(fixture.run_tracker(120), ["drivers.onOffline"]);
+}
+
+#[test]
+fn a_listing_lasts_until_ten_minutes_after_the_latest_of_its_own_tokens() {
+    let mut fixture = Fixture::new();
+    for expiry_s in [60, 1_000, 60] {
+        fixture.connect_with_verified_token(1, expiry_s);
+    }
+    fixture.connect_with_verified_token(2, 100_000);
+    fixture.disconnect_subject(2, "ann");
+    assert_eq!(fixture.run_tracker(1_600), ["drivers.onOnline"]);
+    assert_eq!(fixture.run_tracker(70), ["drivers.onOffline"]);
+    fixture.disconnect_subject(1, "ann");
+    fixture.connect_with_verified_token(1, 100_000);
+    assert_eq!(fixture.run_tracker(1), ["drivers.onOnline"]);
 }

@@ -1,6 +1,6 @@
 //! The subjects that each gateway's link has reported as connected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +13,11 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_secs(30);
 /// It bounds the delay that a gateway, which may be untrusted, adds to every grace period.
 const MAX_BACKLOG: Duration = Duration::from_secs(600);
 
-/// Pairs of a declaration's index and a subject.
-pub(super) type ListEntries = BTreeSet<(u8, Arc<str>)>;
+/// A declaration's index and a subject.
+pub(super) type ListKey = (u8, Arc<str>);
+/// Each with the latest expiry time in milliseconds of the tokens that a node has verified for it, or `u64::MAX` if the
+/// gateway is trusted.
+pub(super) type ListEntries = BTreeMap<ListKey, u64>;
 
 struct SubjectList {
     id: ListId,
@@ -57,6 +60,16 @@ impl SubjectLists {
 
     pub fn get_entries(&mut self, link: LinkId) -> &mut ListEntries {
         &mut self.0.get_mut(&link).expect("the list is open").entries
+    }
+
+    /// Removes the entries whose tokens had expired [`MAX_BACKLOG`] before `time_ms`, so that a report of a later token
+    /// would have arrived.
+    pub fn take_expired_entries(&mut self, time_ms: u64) -> Vec<ListKey> {
+        let max_expiry_ms = time_ms.saturating_sub(MAX_BACKLOG.as_millis() as u64);
+        let lists = self.0.values_mut();
+        let expired_entries =
+            lists.flat_map(|list| list.entries.extract_if(.., |_, expiry_ms| *expiry_ms < max_expiry_ms));
+        expired_entries.map(|(key, _)| key).collect()
     }
 
     /// Returns for how long a connection may have been open without being in a list yet.

@@ -11,13 +11,13 @@ use crate::deploy::read_previous_catalog;
 use crate::store::ReadStore;
 
 const TABLE: BuiltinTable = BuiltinTable::OnlineSubjects;
-/// The value of a [`SubjectState::Inherited`] entry. That of an online one is empty.
-const INHERITED_VALUE: &[u8] = &[1];
+/// The value of a [`SubjectState::Undetermined`] entry. That of an online one is empty.
+const UNDETERMINED_VALUE: &[u8] = &[1];
 /// The entries that one record of [`Transaction::transfer_subjects`] covers.
 const MAX_TRANSFERS_PER_RECORD: usize = 1024;
 
 fn decode_state(value: &[u8]) -> SubjectState {
-    if value.is_empty() { SubjectState::Online } else { SubjectState::Inherited }
+    if value.is_empty() { SubjectState::Online } else { SubjectState::Undetermined }
 }
 
 fn read_state(store: &impl ReadStore, name: &str, subject: &str) -> SubjectState {
@@ -74,7 +74,12 @@ impl Transaction<'_> {
         Ok(is_change)
     }
 
-    /// Makes some subjects of a dropped presence, from the key `start` on, [`SubjectState::Inherited`]. They pass to its
+    /// Makes `subject` [`SubjectState::Undetermined`] for the presence `name`.
+    pub fn mark_undetermined(&mut self, name: &str, subject: &str) -> Result<(), CallError> {
+        self.write_builtin_entry(TABLE, &build_subject_key(name, subject), Some(UNDETERMINED_VALUE))
+    }
+
+    /// Makes some subjects of a dropped presence, from the key `start` on, [`SubjectState::Undetermined`]. They pass to its
     /// successors, or else stay under its name for a deploy that declares it again. Returns the next call's `start`.
     pub fn transfer_subjects(&mut self, start: &[u8]) -> Result<Option<Bytes>, CallError> {
         let Some(name) = find_dropped_name(&self.source, self.catalog(), start) else { return Ok(None) };
@@ -90,15 +95,11 @@ impl Transaction<'_> {
         for (subject, state) in &entries {
             for successor in &successors {
                 if read_state(&self.source, successor, subject) == SubjectState::Offline {
-                    self.write_builtin_entry(
-                        TABLE,
-                        &build_subject_key(successor, subject),
-                        Some(INHERITED_VALUE),
-                    )?;
+                    self.mark_undetermined(successor, subject)?;
                 }
             }
             if !successors.is_empty() || *state == SubjectState::Online {
-                let value = successors.is_empty().then_some(INHERITED_VALUE);
+                let value = successors.is_empty().then_some(UNDETERMINED_VALUE);
                 self.write_builtin_entry(TABLE, &build_subject_key(&name, subject), value)?;
             }
         }

@@ -78,8 +78,8 @@ pub enum SubjectState {
     Offline,
     /// The next callback is `onOffline`.
     Online,
-    /// It was online for a presence that a deploy has dropped. Either callback may be the next.
-    Inherited,
+    /// Either callback may be the next. It was online for a presence that a deploy has dropped, or a callback keeps failing.
+    Undetermined,
 }
 
 /// A presence's export name, and a subject.
@@ -101,6 +101,8 @@ pub struct PresenceArguments {
 pub enum SetPresenceArguments {
     /// Changes one subject's state.
     Change(PresenceArguments),
+    /// Makes the subject of this change, whose callback keeps failing, [`SubjectState::Undetermined`].
+    MarkUndetermined(PresenceArguments),
     /// Passes on some subjects of dropped presences. The result is the next call's `start`, if any may remain.
     Transfer {
         /// The first stored key to consider.
