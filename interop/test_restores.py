@@ -4,13 +4,14 @@ import json
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import BINARY, Cluster, create_session, run_nodes, wait_until
-from known_issues import run_plain_ledger
-from test_archive import create_cluster, follow_cluster, parse_items, wait_for_archive
+from known_issues import run_faulty_ledger, run_plain_ledger
+from test_archive import create_cluster, follow_cluster, parse_items, parse_lines, stop_follower, wait_for_archive
 
 
 def add_note(cluster: Cluster) -> str:
@@ -19,6 +20,11 @@ def add_note(cluster: Cluster) -> str:
 
 def get_call_status(cluster: Cluster, headers: dict[str, str]) -> int:
     return create_session().post(f"{cluster.urls[-1]}/v1/call/deleteNote", json={"id": 1}, headers=headers).status_code
+
+
+def create_headers(cluster: Cluster, subject: str) -> dict[str, str]:
+    command = [BINARY, "token", f"--secret-file={cluster.secret_file}", f"--subject={subject}", "--role=admin"]
+    return {"Authorization": f"Bearer {subprocess.check_output(command).decode().strip()}"}
 
 
 def create_backup_copies(directory: Path) -> tuple[Path, Path]:
@@ -60,6 +66,17 @@ def test_a_refused_restore_does_not_count_for_serial_blocks(tmp_path: Path) -> N
     assert first_key != second_key
 
 
+def test_restores_of_a_table_with_few_remaining_keys_assign_different_ones(tmp_path: Path) -> None:
+    highest_key, backup = 9 * 10**15, tmp_path / "backup"
+    (tmp_path / "notes.jsonl").write_text(json.dumps({"id": highest_key, "text": ""}))
+    with run_plain_ledger(tmp_path) as ledger:
+        ledger.cluster.run_command("import", "notes", tmp_path / "notes.jsonl")
+        ledger.cluster.run_command("backup", backup)
+    keys = [int(restore_and_add_note(tmp_path / name, backup)) for name in ("first", "second")]
+    assert all(highest_key + 2**32 < key < 2**53 for key in keys)
+    assert abs(keys[0] - keys[1]) >= 2**32
+
+
 def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path: Path) -> None:
     with run_plain_ledger(tmp_path) as ledger:
         for name in ("monday", "tuesday"):
@@ -76,9 +93,7 @@ def test_a_restore_keeps_every_later_revocation_of_the_archive(tmp_path: Path, h
         source = ledger.cluster
 
         def revoke_new_token(subject: str) -> dict[str, str]:
-            flags = [f"--secret-file={source.secret_file}", f"--subject={subject}", "--role=admin"]
-            token = subprocess.check_output([BINARY, "token", *flags])
-            headers = {"Authorization": f"Bearer {token.decode().strip()}"}
+            headers = create_headers(source, subject)
             status = get_call_status(source, headers)
             # A token's issue time may lie in the second of the subject's last revocation.
             if status == 401:
@@ -105,3 +120,44 @@ def test_a_restore_keeps_every_later_revocation_of_the_archive(tmp_path: Path, h
         assert get_call_status(restored, ledger.headers) == 200
         restored.run_command("call", "revokeSubject", '{"subject": "bob"}')
         restored.run_command("verify")
+
+
+def test_a_restore_keeps_the_revocation_of_a_missing_log_file(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_plain_ledger(tmp_path) as ledger:
+        headers = create_headers(ledger.cluster, "amy")
+        seq = json.loads(ledger.cluster.run_command("backup", target, "--retain=1d"))["seq"]
+        with follow_cluster(ledger.cluster, target) as follower:
+            wait_for_archive(target, ledger.call_mutation("revokeSubject", subject="amy"))
+            # The stop writes the parity.
+            stop_follower(follower)
+    max(tmp_path.glob("archive/timelines/*/log/*")).unlink()
+    restored = create_cluster(tmp_path / "restored", 1)
+    shutil.copy(ledger.cluster.secret_file, restored.secret_file)
+    with run_nodes(restored):
+        restored.run_command("restore", target, f"--until={seq}")
+        assert [get_call_status(restored, headers), get_call_status(restored, ledger.headers)] == [401, 200]
+
+
+def test_a_revocation_by_a_fast_clock_refuses_no_token_from_after_the_restore(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_faulty_ledger(tmp_path, 1) as (ledger, faults):
+        source = ledger.cluster
+        revoked_headers = create_headers(source, "amy")
+        seq = json.loads(source.run_command("backup", target, "--retain=1d"))["seq"]
+        faults.set_fault("wall_offset_s", 86_400)
+        with faults.preload_library():
+
+            def revoke_in_future() -> bool:
+                result = source.try_command("call", "revokeSubject", '{"subject": "amy"}')
+                records = parse_lines(source.try_command("log").stdout)
+                return result.returncode == 0 and records[-1]["timeMs"] > (time.time() + 80_000) * 1000
+
+            wait_until(revoke_in_future, "a revocation has the time of the fast clock")
+            source.run_command("backup", target)
+    restored = create_cluster(tmp_path / "restored", 1)
+    shutil.copy(source.secret_file, restored.secret_file)
+    with run_nodes(restored):
+        restored.run_command("restore", target, f"--until={seq}")
+        assert get_call_status(restored, revoked_headers) == 401
+        wait_until(lambda: get_call_status(restored, create_headers(restored, "amy")) == 200, "a new token works")

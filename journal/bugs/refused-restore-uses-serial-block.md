@@ -20,6 +20,11 @@ even with a wrong clock.
 A random offset was rejected. It needs no clock, but new keys could lie below lost ones, and about 64 successive restores would use up the keys. Whole
 blocks from the time were rejected, because two restores within 35 minutes would share one. Requiring `--serial-blocks` would refuse the documented restore.
 
+An independent model tester of the fix found that it reached an older limit: a table skips at most half of its remaining keys. Every restore then skipped
+exactly that half, and all gave the same keys. An imported key of 9 × 10^15 was enough, where 0.4.0 gave different keys. So was one earlier restore from that
+target with a clock in 2100. A restore's count now wraps around to one block at that limit, so restores stay apart, although a later one may then have
+lower keys. A recovery keeps the rule of 0.4.0, because every node applies it. The test is `test_restores_of_a_table_with_few_remaining_keys_assign_different_ones`.
+
 ## Cost
 
 Keys have 14 digits after a restore, and not 10. The request `finish` names a number of keys, so a restore needs nodes of this release. Clusters from

@@ -25,6 +25,11 @@ That tester also had the replaced cluster return. It started the next timeline f
 now refused once another has followed it, also after a prune has removed its own timelines. The archive cannot tell that from production after a
 staging copy's backup, so both get the refusal, which deletes nothing.
 
+An independent model tester of the fix had two more copies accepted, although production had been archived since their restores. Production's backup was then
+refused. Release 0.4.0 had restored the first, so it had no time. Such a cluster now needs the flag unless the newest timeline is its own, which only
+affects a restore whose first backup follows an upgrade. The second got the end of an *earlier* timeline as its time, which a clock jump had put in the
+future. Only the newest timeline counts now. The test is `a_copy_is_refused_without_a_restore_time_and_after_a_timeline_that_ends_in_the_future`.
+
 ## Cost
 
 An operator who restores while the old cluster is still archived, and then moves over, must pass `--after-timeline` once. So must one

@@ -36,9 +36,9 @@ impl Store {
 
     /// Records that the cluster `cluster_id` was restored from this archive at its time `time_ms`.
     pub async fn add_restored_cluster(&self, cluster_id: u64, time_ms: u64) -> Result<()> {
-        let timelines = list_timelines(self).await?;
-        let time_ms = timelines.iter().map(|timeline| timeline.end.time_ms).fold(time_ms, u64::max);
-        self.write_restore_time(cluster_id, time_ms).await
+        // An earlier timeline may end in the future, which would permit a copy until that time.
+        let end_time_ms = list_timelines(self).await?.last().map_or(0, |newest| newest.end.time_ms);
+        self.write_restore_time(cluster_id, time_ms.max(end_time_ms)).await
     }
 
     pub(crate) async fn has_restored_cluster(&self, cluster_id: u64) -> Result<bool> {
@@ -56,19 +56,13 @@ impl Store {
         let Some(newest) = timelines.last().filter(|newest| newest.name.cluster_id != cluster_id) else {
             return Ok(());
         };
-        let read_restore_time =
-            async |cluster_id| self.read_optional_file::<u64>(&format_restore_time_path(cluster_id)).await;
         let has_timeline = timelines.iter().any(|timeline| timeline.name.cluster_id == cluster_id);
-        let reason = match read_restore_time(cluster_id).await? {
+        let reason = match self.read_optional_file::<u64>(&format_restore_time_path(cluster_id)).await? {
             _ if has_timeline => "has followed this one",
             Some(time_ms) if newest.end.time_ms > time_ms => "still ran after this one was restored",
-            // A prune has removed this cluster's timelines.
-            None if !self.has_restored_cluster(cluster_id).await?
-                && read_restore_time(newest.name.cluster_id).await?.is_some() =>
-            {
-                "was restored after this one was created"
-            }
-            _ => return Ok(()),
+            Some(_) => return Ok(()),
+            // A prune has removed this cluster's timelines, or release 0.4.0 has restored it.
+            None => "is not known to have stopped before this one was created",
         };
         let number = newest.name.number;
         Err(ArchiveError::InvalidTarget(format!(

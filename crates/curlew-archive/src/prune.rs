@@ -11,7 +11,7 @@ use crate::lock::WriterLock;
 use crate::names::{BaseName, RANGES_DIRECTORY, TimelineName, parse_range_name};
 use crate::scrub::{ArchivePosition, Scrubber};
 use crate::store::Store;
-use crate::timeline::{Timeline, list_bases, list_timelines};
+use crate::timeline::{Timeline, list_bases, list_timeline_names, list_timelines};
 
 const PARALLEL_READ_COUNT: usize = 16;
 
@@ -79,14 +79,17 @@ pub async fn plan_prune(store: &Store, cutoff: Cutoff) -> Result<Option<PrunePla
         let obsolete_logs =
             logs.iter().filter(|(log, _)| ArchivePosition::from_log(*name, log.last_seq) < first_kept);
         timeline_paths.extend(obsolete_logs.map(|(log, _)| name.format_log_path(log)));
-        // A parity holds the data of each file in its group.
-        let groups = name.list_parity_files(store, Seq(0)).await?;
-        let obsolete_groups =
-            groups.iter().filter(|group| ArchivePosition::from_log(*name, group.first_seq) < first_kept);
-        timeline_paths.extend(obsolete_groups.map(|group| name.format_parity_path(group)));
         let obsolete_marks = broken_bases.iter().filter(|base| is_obsolete(*name, base));
         timeline_paths.extend(obsolete_marks.map(|base| name.format_broken_mark_path(base)));
         timeline_paths.extend((name.number < first_timeline.number).then(|| name.format_head_path()));
+    }
+    // A parity holds the data of each file in its group. Release 0.4.0 removes all of a timeline but its parities.
+    let names = list_timeline_names(store).await?;
+    for name in names.into_iter().filter(|name| name.number <= first_timeline.number) {
+        let groups = name.list_parity_files(store, Seq(0)).await?;
+        let obsolete_groups =
+            groups.iter().filter(|group| ArchivePosition::from_log(name, group.first_seq) < first_kept);
+        timeline_paths.extend(obsolete_groups.map(|group| name.format_parity_path(group)));
     }
 
     let reads = stream::iter(format_paths(kept_bases))

@@ -313,6 +313,13 @@ async fn a_parity_rebuilds_one_file_of_its_group_and_is_pruned_with_the_first() 
         prune_archive(store, &lock, cutoff_ms).await.unwrap();
         assert_eq!(fixture.get_path(&parity_path).exists(), is_kept);
     }
+
+    // Release 0.4.0 prunes every other file of a timeline.
+    std::fs::remove_dir_all(fixture.get_path(&format!("timelines/{timeline}"))).unwrap();
+    store.write_file(&parity_path, &parity).await.unwrap();
+    fixture.add_base(2, 50, 500, 505).await;
+    prune_archive(store, &lock, 505).await.unwrap();
+    assert!(!fixture.get_path(&parity_path).exists());
 }
 
 #[tokio::test]
@@ -497,7 +504,7 @@ async fn only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive() {
             time_ms: 0,
             retired_epochs: None,
             ended_epochs: Vec::new(),
-            restored_at_ms: None,
+            restored_at_ms: Some(1000),
         };
         match fixture.store.check_cluster(&head, None).await {
             Err(ArchiveError::InvalidTarget(_)) => false,
@@ -512,7 +519,38 @@ async fn only_an_id_or_a_random_branch_relates_a_cluster_to_an_archive() {
     let head = HeadFile { seq: Seq(40), branch: Branch::from_random(2), time_ms: 500 };
     fixture.store.write_file(&create_timeline_name(1).format_head_path(), &head).await.unwrap();
     assert!(is_accepted(9, head.branch).await);
-    assert!(!is_accepted(9, Branch::from_random(3)).await);
+    assert!(!is_accepted(10, Branch::from_random(3)).await);
+}
+
+#[tokio::test]
+async fn a_copy_is_refused_without_a_restore_time_and_after_a_timeline_that_ends_in_the_future() {
+    let (fixture, branch) = (create_one_timeline().await, Branch::from_random(1));
+    let set_end_time = async |time_ms| {
+        let head = HeadFile { seq: Seq(50), branch, time_ms };
+        fixture.store.write_file(&create_timeline_name(2).format_head_path(), &head).await.unwrap();
+    };
+    let is_accepted = async |cluster_id, replaced_number| {
+        let head = LogHead {
+            cluster_id,
+            cursor: Cursor { branch: Some(branch), ..Cursor::end_of(Epoch(99), Seq(50)) },
+            ended_branches: EndedBranches::default(),
+            time_ms: 0,
+            retired_epochs: None,
+            ended_epochs: Vec::new(),
+            restored_at_ms: None,
+        };
+        fixture.store.check_cluster(&head, replaced_number).await.is_ok()
+    };
+    fixture.set_head(1, 40, 1_000_000).await;
+    set_end_time(600).await;
+    fixture.store.add_restored_cluster(8, 700).await.unwrap();
+    assert!(is_accepted(8, None).await);
+    set_end_time(800).await;
+    // Release 0.4.0 has restored cluster 9.
+    for cluster_id in [8, 9] {
+        assert!(!is_accepted(cluster_id, None).await, "cluster {cluster_id}");
+        assert!(is_accepted(cluster_id, Some(2)).await, "cluster {cluster_id}");
+    }
 }
 
 #[tokio::test]

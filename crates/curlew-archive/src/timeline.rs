@@ -29,14 +29,18 @@ pub struct Timeline {
     pub head_error: Option<ArchiveError>,
 }
 
-/// Returns the timelines that have any file, in the order of their numbers.
-pub async fn list_timelines(store: &Store) -> Result<Vec<Timeline>> {
+/// Returns the directories of the timelines, in the order of their numbers.
+pub(crate) async fn list_timeline_names(store: &Store) -> Result<Vec<TimelineName>> {
     let names = store.list_directory(TIMELINES_DIRECTORY).await?;
     if names.is_empty() {
         store.check_available().await?;
     }
-    let loads =
-        names.iter().filter_map(|name| TimelineName::parse(name)).map(|name| load_timeline(store, name));
+    Ok(names.iter().filter_map(|name| TimelineName::parse(name)).collect())
+}
+
+/// Returns the timelines that have a base, a log file or a head, in the order of their numbers.
+pub async fn list_timelines(store: &Store) -> Result<Vec<Timeline>> {
+    let loads = list_timeline_names(store).await?.into_iter().map(|name| load_timeline(store, name));
     let mut timelines = Vec::from_iter(try_join_all(loads).await?.into_iter().flatten());
     for index in 0..timelines.len() {
         let (name, Some(&base)) = (timelines[index].name, timelines[index].bases.first()) else { continue };

@@ -43,6 +43,12 @@ impl RevocationTimes {
         }
     }
 
+    /// Replaces each time after `max_time_ms` by `time_ms`, and returns how many subjects that changes.
+    pub fn replace_later_times(&mut self, max_time_ms: u64, time_ms: u64) -> usize {
+        let later_times = self.0.values_mut().filter(|stored_ms| **stored_ms > max_time_ms);
+        later_times.map(|stored_ms| *stored_ms = time_ms).count()
+    }
+
     /// Returns whether it has no subject.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -161,6 +161,18 @@ pub(crate) fn skip_serial_keys(store: &mut impl WriteStore, table: TableId, key_
     write_serial(store, table, serial + skipped_count);
 }
 
+/// Like [`skip_serial_keys`], but a `key_count` beyond half of the remaining keys wraps around to one block. Two restores
+/// of one state then still give different keys.
+pub(crate) fn skip_serial_keys_wrapping(store: &mut impl WriteStore, table: TableId, key_count: u64) {
+    let max_count = (MAX_SAFE_INTEGER - read_serial(store, table)) as u64 / 2;
+    let wrapped_count = if key_count > max_count && max_count > SERIAL_BLOCK_KEY_COUNT {
+        SERIAL_BLOCK_KEY_COUNT + (key_count - SERIAL_BLOCK_KEY_COUNT) % (max_count - SERIAL_BLOCK_KEY_COUNT)
+    } else {
+        key_count
+    };
+    skip_serial_keys(store, table, wrapped_count);
+}
+
 /// Returns how many serial keys a state has skipped in all restores and recoveries, if the entry with `key`
 /// and `value` is the one of [`SERIALS_TREE`] that holds this count.
 pub fn decode_skipped_key_count(key: &[u8], value: &[u8]) -> Option<u64> {

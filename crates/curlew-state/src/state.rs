@@ -98,15 +98,20 @@ impl State {
     /// Makes every present and future table skip `block_count` blocks of serial keys, because lost records may have assigned them.
     /// It adds no record, so it is only for the start of an epoch.
     pub fn advance_serial_keys(&mut self, block_count: u16) {
-        self.skip_serial_keys(u64::from(block_count) * rows::SERIAL_BLOCK_KEY_COUNT);
+        let key_count = u64::from(block_count) * rows::SERIAL_BLOCK_KEY_COUNT;
+        self.update_serials(|trees, table| rows::skip_serial_keys(trees, table, key_count));
     }
 
-    /// Like [`Self::advance_serial_keys`], for any number of keys.
+    /// Like [`Self::advance_serial_keys`], for a restore, which skips any number of keys.
     pub fn skip_serial_keys(&mut self, key_count: u64) {
+        self.update_serials(|trees, table| rows::skip_serial_keys_wrapping(trees, table, key_count));
+    }
+
+    fn update_serials(&mut self, update: impl Fn(&mut Trees, curlew_types::TableId)) {
         for table in self.deployment.catalog.tables().filter(|table| table.has_serial_key()) {
-            rows::skip_serial_keys(&mut self.trees, table.id, key_count);
+            update(&mut self.trees, table.id);
         }
-        rows::skip_serial_keys(&mut self.trees, rows::FUTURE_TABLES, key_count);
+        update(&mut self.trees, rows::FUTURE_TABLES);
     }
 
     /// Stores the time of a restore without a record, so it is only for a state that no cluster has yet.

@@ -55,7 +55,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         status.name
     );
     let revocations = match open_archive(&options.target).await? {
-        Some(archive) => read_revocations(&archive).await?,
+        Some(archive) => read_revocations(&archive, backup.summary.time_ms).await?,
         None => Default::default(),
     };
     backup.advance_to_point(revocations).await?;
