@@ -19,7 +19,7 @@ The integrations machine forgot every attempt at the end of its term, and every 
 | A claim whose call fails | It is continued if it has committed, and otherwise repeated with the same id. |
 | Attempts at the end of a term | The node holds them, lists them to the new leader five times a second, and forwards each outcome until that has committed. They count against the new leader's limits on concurrency. |
 | An attempt whose request was not started | Its outcome is `Abandoned`, which makes the occurrence due again at the same attempt. |
-| Late requests | A node writes only under a lease of 2 s, which leading or the leader's answers renew. The client checks it before each step of an attempt without a connection. A former leader whose lease has expired drops its whole client. Sockets have no linger time, so the kernel discards unsent bytes, also after a timeout. The new leader waits 3 s: the lease, plus the time in which a deposed leader may still believe in its majority. |
+| Late requests | A node writes only under a lease of 2 s, which leading or the leader's answers renew. The client checks it before each step of an attempt without a connection. A former leader whose lease has expired drops its whole client. A socket with an unanswered request has no linger time, so the kernel discards unsent bytes when it closes. The new leader waits 3 s: the lease, plus the time in which a deposed leader may still believe in its majority. |
 | SIGTERM | The node claims nothing more, hands over, and exits once its outcomes have committed. A leader that cannot forward, as a sole voter, first keeps serving until then. |
 
 Rejected:
@@ -34,7 +34,7 @@ The first version lost the responses of a leader that `member remove` had remove
 
 - After a crash, attempts in flight are retried 3 s later.
 - A stopping leader can take up to 35 s to exit, and a sole voter starts no action for up to 20 s before it stops.
-- Origins see a reset after the close of a connection.
+- Origins see a reset after the close of an HTTP/2 connection, or of one with an unanswered request.
 - The peer message `Handover` needs cluster version 2. Until an upgrade is finalized, only SIGTERM keeps responses.
 
 A crash still loses the response: only the crashed node had it, and `isUncertain` says so. A process that is paused between the check of its lease and the write can still send late. No sender can exclude that.
@@ -43,3 +43,16 @@ A crash still loses the response: only the crashed node had it, and `isUncertain
 
 `end_to_end::integrations::handovers`, `an_attempt_whose_claim_commits_without_a_reply_is_sent`, `a_claim_that_fails_without_a_commit_is_repeated`, and in `curlew-egress`
 `an_attempt_without_a_connection_at_the_deadline_sends_nothing` and `a_cancellation_reports_which_requests_may_have_arrived_and_closes_their_connections`.
+
+## What an independent model tester of the fix found
+
+The tester recorded an origin's requests and the handlers' rows under transfers, SIGTERM, kills, pauses, partitions, removals and deploys, also with nodes of 0.4.0. About 10,000 occurrences ran. Each handler ran once, no certain outcome was false, and a cancellation also ended HTTP/2 requests. A leader with a request that hung exited after 35.1 s. The zero linger time had [a regression](early-response-truncates-upload.md).
+
+These stay open, each with a test that is expected to fail:
+
+| Case | Why | Test |
+|---|---|---|
+| A response is lost after a crash, after 2 s without a serving leader, or 35 s after SIGTERM. The second also happened when round trips or syncs suddenly took 300 ms, and elections repeated. | The node that has the response cannot commit it. | `a_handler_gets_the_response_to_a_request_from_before_a_crash` |
+| The kernel of a paused leader completes a request after the handler. | A paused process closes no socket. | `no_request_of_a_paused_leader_is_completed_after_its_handler` |
+| An HTTP/2 request that has timed out during a loss of packets arrives after the handler, with `isUncertain`. | Only a reset removes bytes from the shared socket, and it would make the connection's other requests uncertain. | `no_request_is_completed_after_its_timeout` |
+| `deploy --allow-drop` removes a started occurrence with its handler. | A refusal would block the deploy until every retry has ended, because no command cancels such an occurrence. | `no_deploy_drops_the_handler_of_a_started_action` |

@@ -8,4 +8,4 @@
 
 **Cost.** One origin has 48 MiB in flight instead of 64 MiB, and an action with 1 MiB requests claims at most 48 at once. About four origins that hang with large requests still use the budget up.
 
-**Test.** `an_origin_that_holds_large_requests_leaves_bytes_to_another`.
+**Test.** `an_origin_that_holds_large_requests_leaves_bytes_to_another`. `several_origins_that_hold_large_requests_leave_bytes_to_another` shows the remaining case, and is expected to fail.

@@ -12,6 +12,12 @@ Making every 503 uncertain was rejected: it is the ordinary refusal of an overlo
 
 **Test.** `an_outcome_is_not_certain_after_a_gateway_timeout`.
 
+## A later attempt hid a 503
+
+An independent model tester of the fix had the origin answer 503, 429 and 409, and then 503 and only 429. Both outcomes were certain and below 500, so the example would have written `unpaid`, although the proxy may have forwarded the first request. Only the previous attempt's error was compared.
+
+Each later error now ends with the earlier 503, which changes no stored form. A 409 after it is uncertain, and so is a last status of 0, 408, 429 or 501. At the size limit, where the error is omitted, a 503 sets `isUncertain` at once. The test has these sequences too.
+
 ## A decimal `Retry-After` was ignored
 
 The header was parsed as an integer, so `4.0`, which some services send, asked for no delay. It is now any finite number that is not negative. Test: `a_retry_waits_for_a_decimal_retry_after`.

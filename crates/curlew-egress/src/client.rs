@@ -26,12 +26,13 @@ use url::{Host, Position, Url};
 
 use crate::AddressGuard;
 use crate::attempt_timer::{AttemptTimer, classify_failure};
-use crate::connector::{Http1Connector, Http2Socket, Socket, TcpConnector};
+use crate::connector::{Http1Connector, Http2Socket, TcpConnector};
 use crate::deadline::SendDeadline;
 use crate::http2::{Http2Pool, StreamError};
 use crate::limits::{IDLE_CONNECTION_TIMEOUT, MAX_BUFFER_BYTES};
 use crate::permits::{Permit, PermitPool};
 use crate::resolver::{GuardedResolver, ResolveError};
+use crate::socket::Socket;
 
 /// A response's body grows past this size only with a permit for its bytes.
 const MAX_SMALL_BODY_BYTES: usize = 16 << 10;

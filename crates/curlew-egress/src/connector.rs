@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use hyper::Uri;
-use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::Connection;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
 use crate::resolver::GuardedResolver;
+use crate::socket::{Http1Socket, Socket};
 
 /// It is divided among a host's addresses.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -31,7 +32,6 @@ const MAX_PENDING_ADDRESS_COUNT: usize = 4;
 
 type BoxedError = Box<dyn Error + Send + Sync>;
 type Connecting<T> = Pin<Box<dyn Future<Output = Result<T, BoxedError>> + Send>>;
-pub(crate) type Socket = MaybeHttpsStream<TokioIo<TcpStream>>;
 
 /// Returns a connection to the first of `addresses` that accepts one. A silent address delays the next by 250 ms.
 pub async fn connect_to_any_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
@@ -128,9 +128,9 @@ impl fmt::Debug for Http2Socket {
 }
 
 impl Service<Uri> for Http1Connector {
-    type Response = Socket;
+    type Response = TokioIo<Http1Socket>;
     type Error = BoxedError;
-    type Future = Connecting<Socket>;
+    type Future = Connecting<Self::Response>;
 
     fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), BoxedError>> {
         self.0.poll_ready(context)
@@ -143,7 +143,7 @@ impl Service<Uri> for Http1Connector {
             if socket.connected().is_negotiated_h2() {
                 return Err(Http2Socket(Mutex::new(Some(socket))).into());
             }
-            Ok(socket)
+            Ok(TokioIo::new(Http1Socket::new(socket)))
         })
     }
 }

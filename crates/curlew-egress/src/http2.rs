@@ -27,6 +27,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 /// Many requests share a connection, so a dead one must be noticed.
 const PING_INTERVAL: Duration = Duration::from_secs(8);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an expired connection still sends the bodies of requests that the origin has answered early.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Connection {
     sender: SendRequest<Bytes>,
@@ -103,7 +105,10 @@ impl Http2Pool {
             // Without a sender, the driver sends GOAWAY and closes the socket.
             drop(connection);
             if is_expired {
-                _ = timeout(IDLE_CONNECTION_TIMEOUT, driver).await;
+                let expired_at = Instant::now();
+                _ = timeout(UPLOAD_TIMEOUT, &mut driver).await;
+                // Closing discards the kernel's unsent bytes, which an upload that delayed the driver has left.
+                sleep(expired_at.elapsed().min(IDLE_CONNECTION_TIMEOUT)).await;
             }
         });
         Ok(stream)

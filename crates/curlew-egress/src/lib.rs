@@ -12,6 +12,7 @@ mod http2;
 mod limits;
 mod permits;
 mod resolver;
+mod socket;
 
 pub use address_guard::{AddressGuard, parse_network};
 pub use client::{EgressClient, EgressConfig};

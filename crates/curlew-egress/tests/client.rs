@@ -1,6 +1,6 @@
 //! The client against scripted servers on loopback.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
@@ -265,4 +265,35 @@ fn a_cancellation_reports_which_requests_may_have_arrived_and_closes_their_conne
     assert!(matches!(sent.try_recv(), Ok(AttemptOutcome::Unanswered(_))));
     assert_eq!(unsent.try_recv(), Ok(AttemptOutcome::Abandoned));
     _ = wait_for_close(&mut stream);
+}
+
+/// Returns the bytes that an origin reads after an attempt with the largest body has ended, with `response` or else with
+/// its timeout, and the client has closed the connection.
+fn count_bytes_after_attempt(response: Option<&[u8]>) -> usize {
+    let (listener, client) = (TcpListener::bind("127.0.0.1:0").unwrap(), start_client(&["127.0.0.1"]));
+    let (url, body) = (format!("http://{}", listener.local_addr().unwrap()), vec![0; MAX_HTTP_BODY_BYTES]);
+    let (request, (sender, outcomes)) =
+        (OutboundRequest { method: "POST".into(), url, headers: Vec::new(), body: body.into() }, channel());
+    let timeout = if response.is_some() { LONG_TIMEOUT } else { SHORT_TIMEOUT };
+    client.send_request(request, timeout, move |outcome| _ = sender.send(outcome));
+    let (mut stream, _) = listener.accept().unwrap();
+    stream.peek(&mut [0]).unwrap();
+    stream.write_all(response.unwrap_or_default()).unwrap();
+    assert_eq!(matches!(outcomes.recv().unwrap(), AttemptOutcome::Answered(_)), response.is_some());
+    // The origin cannot observe the close without reading. An idle connection closes within 8 s.
+    std::thread::sleep(2 * SHORT_TIMEOUT);
+    let mut bytes = Vec::new();
+    _ = stream.read_to_end(&mut bytes);
+    bytes.len()
+}
+
+#[test]
+fn an_origin_gets_the_rest_of_a_body_only_if_it_has_answered() {
+    let responses: [Option<&[u8]>; 3] = [
+        Some(b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"),
+        Some(b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\n\r\n"),
+        None,
+    ];
+    let threads = responses.map(|response| std::thread::spawn(move || count_bytes_after_attempt(response)));
+    assert_eq!(threads.map(|thread| thread.join().unwrap() > MAX_HTTP_BODY_BYTES), [true, true, false]);
 }

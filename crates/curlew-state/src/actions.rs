@@ -94,11 +94,14 @@ impl ClaimedAction {
         time_ms: u64,
         is_last: bool,
     ) -> Verdict {
+        // Some proxies answer 503 for a request that they have forwarded, which the origin's 409 then reveals.
+        let follows_503 = last_error.is_some_and(mentions_503);
+        let create_retry = |reason: String, delay_ms| match follows_503 && reason != describe_status(503) {
+            true => Verdict::Retry(format!("{reason}; earlier, {}", describe_status(503)), delay_ms),
+            false => Verdict::Retry(reason, delay_ms),
+        };
         self.is_uncertain |= match &outcome {
-            // Some proxies answer 503 for a request that they have forwarded, which the origin's 409 then reveals.
-            AttemptOutcome::Answered(HttpResponse { status: 409, .. }) => {
-                last_error.is_some_and(|error| *error.message == *describe_status(503))
-            }
+            AttemptOutcome::Answered(HttpResponse { status: 409, .. }) => follows_503,
             // Only 501 and 503 say that the request was not run.
             AttemptOutcome::Answered(response) => matches!(response.status, 500 | 502 | 504..),
             AttemptOutcome::Unanswered(_) | AttemptOutcome::Oversized(_) => true,
@@ -111,18 +114,20 @@ impl ClaimedAction {
                 let delay_ms = find_header(&response.headers, "retry-after")
                     .and_then(|text| parse_retry_after_ms(text, time_ms));
                 let reason = describe_status(response.status);
-                return Verdict::Retry(reason, delay_ms.unwrap_or(0).min(MAX_ACTION_RETRY_AFTER_MS));
+                return create_retry(reason, delay_ms.unwrap_or(0).min(MAX_ACTION_RETRY_AFTER_MS));
             }
             AttemptOutcome::Answered(response) => (response, None),
             AttemptOutcome::Abandoned => return Verdict::Repeat,
             AttemptOutcome::NotSent(reason) | AttemptOutcome::Unanswered(reason) if !is_last => {
-                return Verdict::Retry(reason, 0);
+                return create_retry(reason, 0);
             }
             AttemptOutcome::NotSent(reason)
             | AttemptOutcome::Unanswered(reason)
             | AttemptOutcome::Forbidden(reason)
             | AttemptOutcome::Oversized(reason) => (HttpResponse::default(), Some(reason)),
         };
+        // These outcomes say nothing of the earlier request, and hide its 503 from the handler.
+        self.is_uncertain |= follows_503 && matches!(status, 0 | 408 | 429 | 501);
         Verdict::Final(ActionResponse { status, headers, body, error, is_uncertain: self.is_uncertain })
     }
 }
@@ -130,6 +135,11 @@ impl ClaimedAction {
 /// Returns the value of [`EXCESS_BYTES_KEY`].
 pub(crate) fn read_excess_bytes(store: &impl ReadStore) -> u64 {
     store.get(BuiltinTable::ActionValues.get_tree(), EXCESS_BYTES_KEY).map_or(0, decode_value)
+}
+
+/// Returns whether the attempt that failed with `error`, or an earlier one, got status 503.
+pub(crate) fn mentions_503(error: &CallError) -> bool {
+    error.message.ends_with(&describe_status(503))
 }
 
 fn describe_status(status: u16) -> String {

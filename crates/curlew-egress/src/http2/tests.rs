@@ -22,6 +22,7 @@ const HEADERS_FRAME: u8 = 1;
 const RST_STREAM_FRAME: u8 = 3;
 const SETTINGS_FRAME: u8 = 4;
 const GOAWAY_FRAME: u8 = 7;
+const WINDOW_UPDATE_FRAME: u8 = 8;
 
 /// A client, and an origin that it trusts.
 struct Fixture {
@@ -281,4 +282,56 @@ async fn requests_share_a_connection_until_it_is_idle() {
     assert!(fixture.connection_count.load(Ordering::Relaxed) < 10);
     timeout(LONG_TIMEOUT, closures.recv()).await.expect("the idle connection stays open");
     assert!(matches!(fixture.start_empty_request().await, AttemptOutcome::Answered(_)));
+}
+
+#[tokio::test]
+async fn an_origin_that_answers_early_gets_the_whole_body() {
+    let (sender, mut sizes) = mpsc::unbounded_channel();
+    let serve = move |socket: Socket| {
+        let sender = sender.clone();
+        async move {
+            let mut connection = h2::server::handshake(socket).await.unwrap();
+            let (request, mut responder) = connection.accept().await.unwrap().unwrap();
+            responder.send_response(Response::new(()), true).unwrap();
+            tokio::spawn(async move { connection.accept().await.map(drop) });
+            sleep(3 * IDLE_CONNECTION_TIMEOUT).await;
+            let (mut stream, mut size_bytes) = (request.into_body(), 0);
+            while let Some(Ok(data)) = stream.data().await {
+                size_bytes += data.len();
+                _ = stream.flow_control().release_capacity(data.len());
+            }
+            sender.send(size_bytes)
+        }
+    };
+    let fixture = Fixture::start(serve).await;
+    let outcome = fixture.start_request("POST", vec![0; MAX_HTTP_BODY_BYTES].into()).await;
+    assert!(matches!(outcome, AttemptOutcome::Answered(_)), "{outcome:?}");
+    assert_eq!(timeout(LONG_TIMEOUT, sizes.recv()).await, Ok(Some(MAX_HTTP_BODY_BYTES)));
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue: an HTTP/2 request is completed after its timeout")]
+async fn no_request_is_completed_after_its_timeout() {
+    // It exceeds the origin's receive buffer, and fits the client's send buffer.
+    const SIZE_BYTES: u32 = 300_000;
+    let (sender, mut sockets) = mpsc::unbounded_channel();
+    let serve = move |mut socket: Socket| {
+        let (sender, window) = (sender.clone(), (2 * SIZE_BYTES).to_be_bytes());
+        async move {
+            let settings = encode_frame(SETTINGS_FRAME, 0, 0, &[&[0, 4][..], &window].concat());
+            let frames = [settings, encode_frame(WINDOW_UPDATE_FRAME, 0, 0, &window)].concat();
+            socket.write_all(&frames).await.unwrap();
+            sender.send(socket)
+        }
+    };
+    let mut fixture = Fixture::start(serve).await;
+    fixture.attempt_timeout = Duration::from_secs(8);
+    let outcome = fixture.start_request("POST", vec![0; SIZE_BYTES as usize].into()).await;
+    assert!(matches!(outcome, AttemptOutcome::Unanswered(_)), "{outcome:?}");
+    let mut socket = sockets.recv().await.unwrap();
+    assert!(
+        socket.read_exact(&mut vec![0; SIZE_BYTES as usize]).await.is_err(),
+        "known issue: an HTTP/2 request is completed after its timeout"
+    );
 }

@@ -129,27 +129,38 @@ fn a_claim_that_fails_without_a_commit_is_repeated() {
     assert_eq!(outcomes, [Some(AttemptOutcome::Abandoned)]);
 }
 
+/// Queues 100 requests of 1 MiB for each of `origins` in turn, `burst_count` at a time. No origin answers. Returns how
+/// many have started for each.
+fn count_unanswered_requests<const N: usize>(origins: [&str; N], burst_count: usize) -> [usize; N] {
+    let (mut state, mut queue) = (TestState::from_source(ACTION_SOURCE), ActionQueue::default());
+    let (action, limits) = (state.get_action_id(), ActionLimits::default());
+    origins.map(|origin| {
+        let mut started_count = 0;
+        for round in 0..110 {
+            let new_count = if round < 100 / burst_count { burst_count } else { 0 };
+            (0..new_count).for_each(|_| state.queue_new_occurrence());
+            let (slots, probes) = queue.select_occurrences(&state.get_version(), action, &limits, usize::MAX);
+            started_count += slots.len();
+            slots.into_iter().for_each(|mut slot| queue.record_request(&mut slot, origin, 1 << 20));
+            probes.into_iter().for_each(|key| queue.finish_probe(key, Some(origin)));
+        }
+        started_count
+    })
+}
+
 #[test]
 fn an_origin_that_holds_large_requests_leaves_bytes_to_another() {
     // A burst is claimed before the size of any request is known.
     for (burst_count, expected_count) in [(1, 48), (100, 100)] {
-        let (mut state, mut queue) = (TestState::from_source(ACTION_SOURCE), ActionQueue::default());
-        let (action, limits) = (state.get_action_id(), ActionLimits::default());
-        let mut count_started_requests = |origin: &str| {
-            let mut started_count = 0;
-            for round in 0..110 {
-                let new_count = if round < 100 / burst_count { burst_count } else { 0 };
-                (0..new_count).for_each(|_| state.queue_new_occurrence());
-                let (slots, probes) =
-                    queue.select_occurrences(&state.get_version(), action, &limits, usize::MAX);
-                started_count += slots.len();
-                slots.into_iter().for_each(|mut slot| queue.record_request(&mut slot, origin, 1 << 20));
-                probes.into_iter().for_each(|key| queue.finish_probe(key, Some(origin)));
-            }
-            started_count
-        };
-        assert_eq!(["a", "b", "c"].map(&mut count_started_requests), [expected_count, 12, 3]);
+        assert_eq!(count_unanswered_requests(["a", "b", "c"], burst_count), [expected_count, 12, 3]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a few origins take the whole byte budget of an action")]
+fn several_origins_that_hold_large_requests_leave_bytes_to_another() {
+    let counts = count_unanswered_requests(["a", "b", "c", "d", "e", "f"], 1);
+    assert!(counts[5] > 0, "known issue: a few origins take the whole byte budget of an action: {counts:?}");
 }
 
 /// Returns the idempotency key of the first occurrence of `send`, after `prepare_state` in `first_epoch` and a restore

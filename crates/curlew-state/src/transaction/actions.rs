@@ -8,7 +8,7 @@ use super::tasks::record_task_write;
 use super::{Resource, Transaction};
 use crate::actions::{
     ClaimedAction, EXCESS_BYTES_KEY, PARKED_RUN_AT_MS, SALT_KEY, ScheduledAction, Verdict, build_queue_key,
-    read_excess_bytes, read_queued_action,
+    mentions_503, read_excess_bytes, read_queued_action,
 };
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value};
@@ -214,7 +214,10 @@ impl Transaction<'_> {
                     task.run_at_ms.max(Some(time_ms + min_delay_ms)).min(Some(PARKED_RUN_AT_MS - 1));
                 // The record without the handler is exempt from the size limit, so it omits the error at that limit.
                 let error_bytes = encode_value(&task.last_error).len() as i64;
-                task.last_error.take_if(|_| !runs_handler && !overlay.has_capacity_for_growth(error_bytes));
+                let omitted_error = task
+                    .last_error
+                    .take_if(|_| !runs_handler && !overlay.has_capacity_for_growth(error_bytes));
+                action.is_uncertain |= omitted_error.is_some_and(|error| mentions_503(&error));
             }
             Verdict::Repeat => task.run_at_ms = Some(time_ms),
             Verdict::Final(response) if runs_handler => {

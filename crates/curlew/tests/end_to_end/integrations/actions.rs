@@ -391,12 +391,16 @@ fn origins_that_hang_leave_reserved_responses_to_another() {
 #[test]
 fn an_outcome_is_not_certain_after_a_gateway_timeout() {
     let ((_cluster, admin), origin) = (start_application(1, &[]), Origin::start());
-    let cases: [(&[u16], bool); 8] = [
+    let cases: [(&[u16], bool); 12] = [
         (&[504, 409, 200], true),
         (&[502, 409, 409], true),
         (&[500, 402], true),
         (&[429, 429, 524], true),
         (&[503, 409, 409], true),
+        (&[503, 429, 409], true),
+        (&[503, 408, 429], true),
+        (&[503, 429, 402], false),
+        (&[503, 429, 503], false),
         (&[429, 409], false),
         (&[503, 402], false),
         (&[501, 408, 503], false),

@@ -3,6 +3,7 @@
 mod actions;
 mod endpoints;
 mod handovers;
+mod known_issues;
 mod orders;
 mod origin;
 mod presence;
