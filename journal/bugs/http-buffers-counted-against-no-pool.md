@@ -30,3 +30,4 @@ A second independent model tester connected 6,000 clients at once to a node with
 a whole handshake counted as waiting for the client. It now counts only until the task is woken (`track_handshake`), which
 `a_handshake_is_blocked_only_while_it_waits_for_its_client` tests. In one run afterwards no handshake was closed, but 32 connections were, just as they sent
 their request. 0.4.0 answered all of them. A connection's age counts from its accept, because a client that sends single bytes would otherwise never be evicted.
+It now starts again when the handshake leaves [the gateway's own queue](zone-loss-does-not-settle.md#fixes).
