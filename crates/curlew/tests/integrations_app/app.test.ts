@@ -27,13 +27,14 @@ test(
   "only the documented outcomes are retried",
   (app) => {
     const cases = [
-      [[408, 429, 500], 500],
-      [[409], 409],
-      [[404], 404],
-      [["unanswered", 409, 200], 200],
-      [["unreachable", 409], 409],
+      [[408, 429, 501], 501, false],
+      [[408, 429, 500], 500, true],
+      [[409], 409, false],
+      [[404], 404, false],
+      [["unanswered", 409, 200], 200, true],
+      [["unreachable", 409], 409, false],
     ] as const;
-    for (const [outcomes, status] of cases) {
+    for (const [outcomes, status, isUncertain] of cases) {
       const topic = outcomes.join();
       const requests: unknown[] = app.stubResponses(send, () => {
         const outcome = outcomes[requests.length];
@@ -42,7 +43,6 @@ test(
       app.mutate(schedule, { topic, url });
       app.advanceTime(1000);
       expect(requests.length).toEqual(outcomes.length);
-      const isUncertain = outcomes[0] === "unanswered";
       expect(app.query(listNotes, { topic })).toEqual([
         { status, error: null, isUncertain, text: "", key: null },
       ]);
