@@ -15,10 +15,20 @@ has neither pages nor optimistic updates.
 Waiting for a larger page that is as new is not enough: if every run of its query is late and the first page keeps changing, that never happens. So
 the first page stops at the larger page's first result, and the next run overtakes it.
 
+## Two regressions of that fix
+
+An independent model tester of the fix found both on a real node. The library of 0.4.0 has neither.
+
+- Offline, `loadMore()` stopped a list for as long as the client stayed offline, if another list watched the larger page and had a lower `seq`. A
+  failed mutation's row stayed, and new optimistic updates did not show. A stopped page now follows its live query at an equal `seq`, and offline.
+  Neither can keep the larger page from overtaking it.
+- Retaining each result that it shows made a live query drop its own newer result, when an equal one had restored an older result. It then lacked
+  the client's own write until the next result. A random load under faults showed it too. A live query now ignores a view that is older than its own result.
+
 ## Cost
 
 An optimistic update must name its call with the same order of keys inside each argument, since the client does not know which arguments are JSON.
-While a first page has stopped, the list shows no new optimistic update. Each live query copies each array result that it reads, and a list that has
+While a connected list's first page has stopped and changed again, its optimistic updates do not change. Each live query copies each array result that it reads, and a list that has
 loaded more makes one more pass over its rows.
 
 The last tests of `live-query.test.ts`, `live-list.test.ts`, `live-optimistic.test.ts` and `conformance/watches.test.ts` show them.

@@ -26,3 +26,7 @@ still accepts `localStorage`, because a sign-out must not fail.
 **Cost.** A program that passes `localStorage` must change that word, and sign out with `ClientStore.remove`.
 
 **Test.** "no state is saved through localStorage, whose clear() would not remove it".
+
+**Checked by** an independent model tester of the fix, in Chromium. The script that showed this bug now ends at the refusal. Four earlier scripts
+passed `localStorage`: a browser crash that lost a saved mutation, committed one twice or ran a refused one, and a navigation that overtook one. Copies
+that pass `indexedDB` to `ClientStore.open`, and are otherwise unchanged, all pass. No example, page or guide passes `localStorage` to `open`.

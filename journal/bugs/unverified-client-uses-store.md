@@ -25,6 +25,12 @@ arrives was rejected: after an issuer's renaming, that would lose a save that wa
 Kotlin's `restoredMutations` is a list that exists when the constructor returns, so it shows the names and arguments before any proof, as
 TypeScript's `store.appState` shows the state. Both need a store that two users share, against the guide.
 
+An independent model tester of the fix ran 700 random histories of seven TypeScript clients on one store, of this release and of 0.4.0, online and
+offline, with fixed tokens and slow, failing or hanging providers. Once a node had accepted the owner, no mutation of the owner was lost, repeated or
+reordered. It found one more case: a store of 0.4.0 has no issuer, so the first token with an equal `sub` counts as the proof, even another login
+service's. That user's mutation then runs as the owner. It stays open, because distrusting such a store would keep every upgraded client from saving
+until it is online. "another service's user does not own a store that has no issuer" is expected to fail.
+
 ## Cost and tests
 
 Without the option `subject`, a mutation is saved only after the provider's first call has ended, which takes at most 10 s. No format changed.

@@ -42,10 +42,6 @@ interface Page<Row> {
   finalSnapshot?: LiveQuerySnapshot<readonly Row[]>;
 }
 
-function getPageSnapshot<Row>(page: Page<Row>): LiveQuerySnapshot<readonly Row[]> {
-  return page.finalSnapshot ?? page.query.getSnapshot();
-}
-
 function createEmptySnapshot(status: LiveStatus): LiveListSnapshot<never> {
   return { status, rows: [], committedResult: [], seq: 0, isOptimistic: false, hasMore: false };
 }
@@ -88,7 +84,7 @@ export class LiveList<Row> {
   readonly getSnapshot = (): LiveListSnapshot<Row> => {
     const requested = this.page.query.getSnapshot();
     const shownPage = this.findShownPage();
-    const shown = getPageSnapshot(shownPage);
+    const shown = this.getPageSnapshot(shownPage);
     if (requested !== this.sources?.requested || shown !== this.sources.shown) {
       this.sources = { requested, shown };
       this.snapshot = this.createSnapshot(requested, shownPage);
@@ -136,11 +132,20 @@ export class LiveList<Row> {
     this.handleChange();
   };
 
+  /** A page that has stopped still follows its optimistic updates at the same `seq`, and whenever the client is offline. */
+  private getPageSnapshot(page: Page<Row>): LiveQuerySnapshot<readonly Row[]> {
+    const snapshot = page.query.getSnapshot();
+    if (page.finalSnapshot === undefined) return snapshot;
+    if (snapshot.seq === page.finalSnapshot.seq || this.client.state.status !== "connected")
+      page.finalSnapshot = snapshot;
+    return page.finalSnapshot;
+  }
+
   private findShownPage(): Page<Row> {
     const { page, previousPage } = this;
     if (previousPage === undefined) return page;
     const { result, status, seq } = page.query.getSnapshot();
-    const isAsNew = status === "live" || seq >= getPageSnapshot(previousPage).seq;
+    const isAsNew = status === "live" || seq >= this.getPageSnapshot(previousPage).seq;
     return result !== undefined && isAsNew ? page : previousPage;
   }
 
@@ -197,7 +202,7 @@ export class LiveList<Row> {
   }
 
   private createSnapshot(requested: LiveQuerySnapshot<unknown>, shownPage: Page<Row>): LiveListSnapshot<Row> {
-    const { result, committedResult, seq, isOptimistic } = getPageSnapshot(shownPage);
+    const { result, committedResult, seq, isOptimistic } = this.getPageSnapshot(shownPage);
     const failure = requested.error && { error: requested.error };
     if (result === undefined || committedResult === undefined)
       return { ...createEmptySnapshot(requested.status), ...failure };

@@ -106,6 +106,7 @@ export class LiveQuery<Result> {
   /** A view that only other live queries have subscribed to may still lack this one's last result. */
   private findLoadedView(): LiveView | undefined {
     const view = this.findView();
+    if (this.retained && view?.isOlderThan(this.retained)) return undefined;
     return view?.snapshot.status === "loading" ? undefined : view;
   }
 

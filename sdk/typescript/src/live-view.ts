@@ -114,9 +114,14 @@ export class LiveView {
     };
   }
 
+  isOlderThan({ state }: RetainedResult): boolean {
+    return this.state.result === undefined || !isAtOrAfter(this.position, state.position);
+  }
+
   /** Shows `retained` unless the view's own result is as new. */
-  restoreResult({ state, snapshot }: RetainedResult): void {
-    if (this.state.result !== undefined && isAtOrAfter(this.position, state.position)) return;
+  restoreResult(retained: RetainedResult): void {
+    if (!this.isOlderThan(retained)) return;
+    const { state, snapshot } = retained;
     this.state = { ...state, error: this.state.error };
     this.position = state.position;
     // Earlier subscribers are notified only if `refreshSnapshot` makes the change.

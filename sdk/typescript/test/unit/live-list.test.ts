@@ -1,7 +1,7 @@
 // What a live list adds to its live query: order, lookup by key, changes and paging.
 
 import { expect, test, vi } from "vitest";
-import { LiveList, type LiveListOptions, type QueryCall } from "../../src/index.ts";
+import { LiveList, type LiveListOptions, type OptimisticStore, type QueryCall } from "../../src/index.ts";
 import { LAST_MUTATION_ID_QUERY } from "../../src/protocol.ts";
 import { createRandom, createRange } from "../cluster/local-cluster.ts";
 import { createPosition } from "./harness.ts";
@@ -229,3 +229,29 @@ test("loadMore reports only the new rows of a page that another query watches", 
   list.loadMore();
   expect(onChange.mock.calls.map(([{ key }]) => key)).toEqual([2]);
 });
+
+test.for([
+  ["its first page is unchanged", false],
+  ["the client is offline", true],
+] as const)(
+  "a list whose larger page is late has current optimistic updates if %s",
+  async ([, isOffline]) => {
+    const { harness, list, changeFirstPage } = await changeRowDuringLoadMore();
+    const addRow = (id: number, timeoutMs: number) => {
+      const optimistic = (store: OptimisticStore) =>
+        store.update<Row[]>({ name: "list", args: { zone: 1 } }, (rows) => [...rows, { id }]);
+      trackOutcome(harness.client.mutate("add", {}, { optimistic, timeoutMs }));
+    };
+    const listIds = () => list.getSnapshot().rows.map(({ id }) => id);
+    harness.deliverResults(2, { list: [{ id: 1, title: "old" }, { id: 2 }] }, true);
+    if (isOffline) {
+      changeFirstPage(9, "newest");
+      harness.socket.onclose?.();
+    }
+    addRow(7, 100);
+    expect(listIds()).toEqual([1, 7]);
+    addRow(8, Infinity);
+    await harness.advanceTime(200);
+    expect(listIds()).toEqual([1, 8]);
+  },
+);

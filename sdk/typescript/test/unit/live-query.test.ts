@@ -344,3 +344,19 @@ test("a live query without a listener keeps the result that an equal one has sho
   other.unsubscribe();
   expect(jobs.getSnapshot()).toMatchObject({ status: "reloading", seq: 6, result: [] });
 });
+
+test("a live query keeps its result if an equal one restores an older result", async () => {
+  const harness = await LiveHarness.connect();
+  const retainResult = async (seq: number) => {
+    const watched = harness.watchQuery<number[]>("ids");
+    harness.deliverResults(seq, { ids: [seq] });
+    watched.unsubscribe();
+    await harness.advanceTime(0);
+    return watched.query;
+  };
+  const [older, newer] = [await retainResult(1), await retainResult(2)];
+  older.subscribe(() => {});
+  expect(newer.getSnapshot()).toMatchObject({ seq: 2, result: [2] });
+  newer.subscribe(() => {});
+  expect([older, newer].map((query) => query.getSnapshot().result)).toEqual([[2], [2]]);
+});
