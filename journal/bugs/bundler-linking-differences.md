@@ -28,3 +28,10 @@ Each has a test that is expected to fail.
   another name does not reach the parameter. `a_commonjs_module_without_use_strict_runs_in_sloppy_mode`.
 - An export that is computed at run time, such as a wrapper's result, gets no namespace as `this`. Whether it reads `this` cannot be
   seen in the source, and most of ramda and mathjs have that form. `a_computed_function_called_through_a_module_namespace_gets_it_as_this`.
+
+## A test of the fix
+
+An independent model tester of the fix compared 55 programs with Node. An unused `Math.max(...[key])` or `String(...[key])` still lost its
+conversion, so a spread argument now counts as an object. Five others differ in the two ways that remain. Sloppy mode: `[arguments[0]] = [4]`, a
+frozen `arguments`, and `var arguments`, which fails the deploy. A namespace as `this`: a function that is assigned after its declaration, and `this`
+in the computed key of a class.

@@ -45,10 +45,10 @@ impl<'a, C: MayHaveSideEffectsContext<'a>> ConversionFinder<'_, C> {
                 walk::walk_arrow_function_expression(self, function)
             }
             _ if NON_CONVERTING_FUNCTIONS.iter().any(|name| callee.is_specific_id(name)) => {}
-            _ => arguments
-                .iter()
-                .filter_map(Argument::as_expression)
-                .for_each(|operand| self.check_operand(operand)),
+            _ => arguments.iter().for_each(|argument| match argument.as_expression() {
+                Some(operand) => self.check_operand(operand),
+                None => self.is_found = true,
+            }),
         }
         arguments.iter().for_each(|argument| self.visit_argument(argument));
     }

@@ -205,6 +205,7 @@ fn an_unused_declaration_of_a_package_converts_its_operand() {
         "{ [key]: 1 }",
         "class { [key]() {} }",
         "Math.abs(key)",
+        "Math.max(...[key])",
         "new Date(key)",
         "parseInt(key)",
         "(() => key > 1)()",
