@@ -49,3 +49,7 @@ its rows, and a file with another delimiter would still lose rows. Refusing ever
 read several files.
 
 **Tests.** `a_line_above_the_header_is_skipped_only_if_it_cannot_be_data` and `an_ignored_column_may_be_spelled_like_any_heading`.
+
+**A regression of that fix,** found by an independent model tester of the fix. `--ignore-column _id` ignored the column `id` of a file without
+`_id`, so its rows got new serial keys, with status 0. Release 0.4.0 kept the keys. A name that is neither the heading nor its field's name has two
+readings, and is now refused. The second test above shows it.

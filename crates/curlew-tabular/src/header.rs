@@ -359,9 +359,19 @@ fn resolve_headings<'a>(
     let (mut headings, mut columns) = (Vec::new(), Vec::new());
     for &text in &names {
         let quoted = quote_cell(text.trim());
-        let is_ignored = options.ignore_column.iter().any(|name| matches_heading(name, text, &names, schema));
-        headings.push(match find_columns(schema, text)[..] {
-            _ if is_ignored => Heading::Ignored,
+        let heading_columns = find_columns(schema, text);
+        let ignored_names: Vec<_> = (options.ignore_column.iter().map(|name| name.trim()))
+            .filter(|name| matches_heading(name, text, &names, schema))
+            .collect();
+        // A third spelling, such as `_id` for `id`, may mean a column that this file lacks.
+        if let (Some(name), [column, ..]) = (ignored_names.first(), &heading_columns[..]) {
+            ensure!(
+                ignored_names.iter().any(|name| *name == text.trim() || **name == *column.name),
+                "--ignore-column {name:?} may mean the heading {quoted}; pass that exact heading, or remove the flag"
+            );
+        }
+        headings.push(match heading_columns[..] {
+            _ if !ignored_names.is_empty() => Heading::Ignored,
             [] if text.trim().is_empty() => Heading::Empty,
             [] => bail!(
                 "the heading {quoted} is no field of {}, which has {}; rename it, or pass --ignore-column",

@@ -495,6 +495,8 @@ async fn an_ignored_column_may_be_spelled_like_any_heading() {
     check_cases(&[
         (&text_type, "id,Va_lue\n1,a", &["--ignore-column=value"], "[null]"),
         (&text_type, "value,Fax No\na,1", &["--ignore-column=faxNo"], r#"["a"]"#),
+        (&text_type, "id,value\n7,a", &["--ignore-column=_id"], r#"line 1: --ignore-column "_id" may mean"#),
+        (&text_type, "_id,id,value\nx,7,a", &["--ignore-column=_id"], r#"["a"]"#),
         (&text_type, "Value,value\na,b", &["--ignore-column=Value"], r#"["b"]"#),
     ])
     .await;
