@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use h2::client::SendRequest;
-use h2::{Ping, PingPong, Reason, RecvStream};
+use h2::{Ping, PingPong, RecvStream};
 use hyper::body::{Body, Frame, SizeHint};
 use hyper::header::CONTENT_LENGTH;
 use hyper::{Method, Request, Response, StatusCode};
@@ -132,7 +132,7 @@ async fn wait_until_expired(connection: &Mutex<Connection>) {
 
 /// Why a request got no response head.
 pub(crate) enum StreamError {
-    /// The origin has not processed the request and never will (RFC 9113, section 8.7).
+    /// The request was not sent, or a GOAWAY excludes it (RFC 9113, section 8.7).
     Unprocessed(h2::Error),
     /// The origin may have processed it.
     Unanswered(h2::Error),
@@ -175,7 +175,8 @@ impl ReservedStream {
 
 fn classify_stream_error(error: h2::Error) -> StreamError {
     // The library gives a remote GOAWAY only to the streams above its last stream id.
-    if error.is_remote() && (error.is_go_away() || error.reason() == Some(Reason::REFUSED_STREAM)) {
+    // REFUSED_STREAM proves nothing: HAProxy also sends it when its backend runs a request and closes the connection.
+    if error.is_remote() && error.is_go_away() {
         StreamError::Unprocessed(error)
     } else {
         StreamError::Unanswered(error)

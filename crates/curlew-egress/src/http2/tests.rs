@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use curlew_types::http::{AttemptOutcome, OutboundRequest};
 use curlew_types::limits::MAX_HTTP_BODY_BYTES;
+use h2::Reason;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{RootCertStore, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -153,10 +154,9 @@ async fn start_scripted_origin(
 
 #[tokio::test]
 async fn a_request_that_goaway_excludes_is_sent_again() {
-    let scripts: [fn(u32) -> _; 3] = [
+    let scripts: [fn(u32) -> _; 2] = [
         |id| if id == 1 { encode_response(id) } else { encode_goaway(1, Reason::NO_ERROR) },
         |id| if id == 1 { encode_response(id) } else { encode_goaway(1, Reason::ENHANCE_YOUR_CALM) },
-        |id| if id == 1 { encode_response(id) } else { encode_reset(id, Reason::REFUSED_STREAM) },
     ];
     for respond in scripts {
         let (fixture, _) = start_scripted_origin(100, respond).await;
@@ -169,9 +169,10 @@ async fn a_request_that_goaway_excludes_is_sent_again() {
 
 #[tokio::test]
 async fn a_request_that_the_origin_may_have_processed_is_not_sent_again() {
-    let scripts: [fn(u32) -> _; 4] = [
+    let scripts: [fn(u32) -> _; 5] = [
         |id| encode_goaway(id, Reason::NO_ERROR),
         |id| encode_goaway(id, Reason::REFUSED_STREAM),
+        |id| encode_reset(id, Reason::REFUSED_STREAM),
         |id| encode_reset(id, Reason::INTERNAL_ERROR),
         |id| encode_reset(id, Reason::NO_ERROR),
     ];
@@ -186,7 +187,7 @@ async fn a_request_that_the_origin_may_have_processed_is_not_sent_again() {
 #[tokio::test]
 async fn a_request_that_the_origin_always_refuses_counts_as_not_sent() {
     let scripts: [fn(u32) -> _; 2] =
-        [|_| encode_goaway(0, Reason::NO_ERROR), |id| encode_reset(id, Reason::REFUSED_STREAM)];
+        [|_| encode_goaway(0, Reason::NO_ERROR), |_| encode_goaway(0, Reason::ENHANCE_YOUR_CALM)];
     for respond in scripts {
         let (fixture, stream_ids) = start_scripted_origin(100, respond).await;
         let outcome = fixture.start_empty_request().await;
