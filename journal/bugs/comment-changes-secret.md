@@ -26,3 +26,8 @@ A dial with a wrong secret takes one connection for each secret of the file. In 
 
 `a_secret_file_with_a_comment_line_keeps_its_secret_or_is_refused` now reloads both kinds of file on a node. `comments_and_an_indented_accept_change_no_key` and
 `a_secret_of_several_lines_or_with_a_comment_sign_stays_accepted` test the parser, and `a_dialer_tries_its_accepted_secrets` the handshake.
+
+## What the fix broke
+
+An independent model tester of the fix replaced the secret, and kept the old one in a comment. The node found the old secret in the whole text, took that for a forgotten `accept`, and refused the file. So the old secret stayed in force until a restart.
+That check now ignores comments, unless the file has no other secret. `a_secret_in_a_comment_does_not_prevent_its_replacement` tests it.

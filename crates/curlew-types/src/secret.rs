@@ -77,10 +77,13 @@ impl ClusterSecret {
     }
 
     /// Returns whether this secret's primary text is no secret of `other`, but a part of one. That is the result of a
-    /// forgotten `accept`, or of other text beside the secret.
+    /// forgotten `accept`, or of other text beside the secret. A comment beside another secret may hold it.
     pub fn is_extended_by(&self, other: &Self) -> bool {
         let (primary, other_texts) = (&self.get_texts()[0], other.get_texts());
-        !other_texts.contains(primary) && other_texts.iter().any(|text| text.contains(primary))
+        // The primary text has a comment only if the file has no secret outside its comments.
+        let mut uncommented_texts = other_texts[1..].iter().map(|text| remove_comments(text));
+        !other_texts.contains(primary)
+            && (other_texts[0].contains(primary) || uncommented_texts.any(|text| text.contains(primary)))
     }
 
     /// Returns the text to store in a secret file.

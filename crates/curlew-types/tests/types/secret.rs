@@ -50,3 +50,22 @@ fn a_secret_of_several_lines_or_with_a_comment_sign_stays_accepted() {
     let text = format!("# production\n{line}");
     assert_eq!(ClusterSecret::parse(&text).unwrap().expose_text(), format!("{line}\naccept {text}"));
 }
+
+#[test]
+fn a_secret_in_a_comment_does_not_prevent_its_replacement() {
+    let current = ClusterSecret::generate([1; 32]);
+    let [old, new, other] = [1, 2, 3].map(|byte| ClusterSecret::generate([byte; 32]).expose_text());
+    for (text, is_extended) in [
+        (format!("# {old}\n{new}\n"), false),
+        (format!("{new}\n  #accept {old}\n"), false),
+        (format!("{new}\naccept {other}\n# until May: {old}"), false),
+        (format!("# {old}\n"), true),
+        (format!("{old} # production\n"), true),
+        (format!("# production\n{new}\n{old}\n"), true),
+        (format!("{new}\naccept {other}\n{old}\n"), true),
+    ] {
+        let secret = ClusterSecret::parse(&text).unwrap();
+        assert_eq!(current.is_extended_by(&secret), is_extended, "{text:?}");
+        assert!(!secret.derive_accepted_keys("test").contains(&current.derive_key("test")), "{text:?}");
+    }
+}
