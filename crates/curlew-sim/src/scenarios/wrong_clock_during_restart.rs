@@ -7,7 +7,7 @@ use super::{accept_job, ms, run_scenario};
 use crate::application::Mutation;
 use crate::coverage::Path;
 use crate::host::{Exit, SECRET, ThreadKind};
-use crate::network::{Closure, list_routes_between};
+use crate::network::{Closure, LongDistance, list_routes_between};
 use crate::world::World;
 
 /// The node reaches no peer, so it reports its clock as cluster time. A gateway that passed that on would make its
@@ -109,6 +109,39 @@ fn a_revocation_covers_a_used_token_while_one_of_two_voters_has_a_slow_clock() {
         assert!(
             frames.iter().any(is_revocation),
             "a revocation misses a used token after cluster time has moved back"
+        );
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a revocation misses a token that a follower has accepted")]
+fn a_revocation_covers_a_used_token_while_the_reports_to_the_leader_are_delayed() {
+    run_scenario(|world, [leader, follower, other]| {
+        let distance =
+            LongDistance { one_way_delay: ms(80), loss_probability: 0.0, retransmission_delay: ms(0) };
+        let routes = [(follower, leader), (other, leader)];
+        world.network.set_distance(&routes, Some(distance));
+        world.run_for(ms(1_300));
+        assert_eq!(world.find_leader(), Some(leader));
+        let token = TokenKey::new(&SECRET).mint("listener", &[], world.get_time_ms(), ms(3_600_000)).unwrap();
+        let client = world.add_scripted_client(follower, token);
+        let is_welcome = |frame: &ServerFrame| matches!(frame, ServerFrame::Welcome { .. });
+        for _ in 0..100 {
+            if !world.clients.scripted[client].frames.iter().any(is_welcome) {
+                world.run_for(ms(5));
+            }
+        }
+        assert!(is_welcome(&world.clients.scripted[client].frames[0]));
+
+        // A longer delay would move the leadership.
+        world.network.set_distance(&routes, None);
+        let call = world.start_mutation(leader, Mutation::RevokeListeners);
+        assert_eq!(world.wait_for_commit(call), None);
+        world.run_for(ms(1_000));
+        let is_revocation = |frame: &ServerFrame| matches!(frame, ServerFrame::Closed { error } if &*error.code == "token_revoked");
+        assert!(
+            world.clients.scripted[client].frames.iter().any(is_revocation),
+            "known issue: a revocation misses a token that a follower has accepted"
         );
     });
 }
