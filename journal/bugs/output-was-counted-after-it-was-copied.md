@@ -43,10 +43,7 @@ clients of both releases and with event streams, plain and over TLS, at 1 MB/s a
 - With four gateway threads, a prompt reader of eight results of 4 MB got `overloaded` for a quarter of them, and for none on 0.4.0. A mailbox had
   only its shard's part of the pool. It now borrows the other shards' unused parts, as the outboxes do, and `server::mailbox::tests` shows it.
 
-**Open.** The first 16 KiB of each connection's input, rooms and watches count against no pool, and the limit on WebSockets follows the descriptors.
-A limit by memory would have to assume about 80 KiB for each, and would refuse most of the idle connections that a gateway holds today. An allowance
-that shrinks with the number of connections would move ordinary listeners' rooms into a pool that is too small for them. Neither was built.
-`small_partial_messages_of_many_connections_stay_within_the_input_pool` is expected to fail.
+The first 16 KiB of each connection's input, rooms and watches were [bounded later](small-buffers-outside-pools.md).
 
 **Tests.** `gateway::output`, `tls::the_records_that_stalled_sockets_have_not_sent_count_against_the_output_pool` and
 `end_to_end::security::gateway_memory` fail on the old code. `server::mailbox::tests` and `core::outbox_buffer::tests` test the new parts.

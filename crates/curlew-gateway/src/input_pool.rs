@@ -3,13 +3,15 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use curlew_queue::is_within_share;
 use parking_lot::Mutex;
 
 use crate::rate_limits::Caller;
 
-/// Input up to this size needs no reservation, so small requests are served while the pool is full.
+/// Input up to this size is *small*, and is never refused, so small requests are served while the pool is full.
+/// A shard bounds the sum in `core/small_buffers.rs`, and the limit on HTTP connections does so for those.
 pub(crate) const UNPOOLED_INPUT_BYTES: usize = 16 << 10;
 
 /// A clone shares the pool.
@@ -17,6 +19,15 @@ pub(crate) const UNPOOLED_INPUT_BYTES: usize = 16 << 10;
 pub(crate) struct InputPool {
     limit_bytes: usize,
     usage: Arc<Mutex<Usage>>,
+    small_usage: Arc<SmallUsage>,
+}
+
+#[derive(Default)]
+struct SmallUsage {
+    /// The sum of all growth of reservations up to [`UNPOOLED_INPUT_BYTES`] each.
+    growth_bytes: AtomicU64,
+    /// The part of `growth_bytes` that the last measurement found to be released or exempt.
+    released_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -30,7 +41,13 @@ struct Usage {
 
 /// One request's part of a pool, which it holds until it is dropped.
 #[derive(Default)]
-pub(crate) struct Reservation(Option<Box<ReservedBytes>>);
+pub(crate) struct Reservation {
+    /// Is `None` while the reservation is small.
+    reserved: Option<Box<ReservedBytes>>,
+    /// Its size, up to [`UNPOOLED_INPUT_BYTES`].
+    capped_bytes: usize,
+    start_offset: u64,
+}
 
 struct ReservedBytes {
     usage: Arc<Mutex<Usage>>,
@@ -40,7 +57,24 @@ struct ReservedBytes {
 
 impl InputPool {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, usage: Arc::default() }
+        Self { limit_bytes, usage: Arc::default(), small_usage: Arc::default() }
+    }
+
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    /// Returns the last size given to [`Self::record_small_bytes`], plus the growth of small reservations since then.
+    pub fn estimate_small_bytes(&self) -> u64 {
+        let SmallUsage { growth_bytes, released_bytes } = &*self.small_usage;
+        growth_bytes.load(Ordering::Relaxed).wrapping_sub(released_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Records the measured size of the small reservations.
+    pub fn record_small_bytes(&self, size_bytes: usize) {
+        let SmallUsage { growth_bytes, released_bytes } = &*self.small_usage;
+        released_bytes
+            .store(growth_bytes.load(Ordering::Relaxed).wrapping_sub(size_bytes as u64), Ordering::Relaxed);
     }
 
     /// Makes `reservation` cover `size_bytes`, and returns whether that is within its caller's share.
@@ -51,11 +85,30 @@ impl InputPool {
         size_bytes: usize,
         identify_caller: impl FnOnce() -> Option<Caller>,
     ) -> bool {
+        let capped_bytes = size_bytes.min(UNPOOLED_INPUT_BYTES);
         if size_bytes <= reservation.get_size_bytes().max(UNPOOLED_INPUT_BYTES) {
-            reservation.shrink_to(size_bytes);
-            return true;
+            reservation.release_reserved_bytes(size_bytes);
+        } else if !self.reserve_bytes(reservation, size_bytes, identify_caller) {
+            return false;
         }
-        let reserved_caller = reservation.0.as_ref().map(|reserved| reserved.caller.clone());
+        let previous_bytes = std::mem::replace(&mut reservation.capped_bytes, capped_bytes);
+        if capped_bytes != previous_bytes {
+            let growth_bytes = capped_bytes.saturating_sub(previous_bytes) as u64;
+            let offset = self.small_usage.growth_bytes.fetch_add(growth_bytes, Ordering::Relaxed);
+            if previous_bytes == 0 || growth_bytes == 0 {
+                reservation.start_offset = offset;
+            }
+        }
+        true
+    }
+
+    fn reserve_bytes(
+        &self,
+        reservation: &mut Reservation,
+        size_bytes: usize,
+        identify_caller: impl FnOnce() -> Option<Caller>,
+    ) -> bool {
+        let reserved_caller = reservation.reserved.as_ref().map(|reserved| reserved.caller.clone());
         let Some(caller) = reserved_caller.or_else(identify_caller) else { return true };
         let (usage, previous_bytes) = (&mut *self.usage.lock(), reservation.get_size_bytes());
         let own_bytes = usage.bytes_by_caller.get(&caller).copied().unwrap_or(0) - previous_bytes;
@@ -70,7 +123,7 @@ impl InputPool {
         }
         let create_empty =
             || Box::new(ReservedBytes { usage: Arc::clone(&self.usage), caller, size_bytes: 0 });
-        usage.resize_reservation(reservation.0.get_or_insert_with(create_empty), size_bytes);
+        usage.resize_reservation(reservation.reserved.get_or_insert_with(create_empty), size_bytes);
         true
     }
 }
@@ -93,13 +146,28 @@ impl Usage {
 
 impl Reservation {
     pub fn get_size_bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, |reserved| reserved.size_bytes)
+        self.reserved.as_ref().map_or(0, |reserved| reserved.size_bytes)
+    }
+
+    /// Returns its size if it is small, and otherwise 0.
+    pub fn get_small_bytes(&self) -> usize {
+        if self.reserved.is_some() { 0 } else { self.capped_bytes }
+    }
+
+    /// Returns the pool's total growth at the last resize that found it empty or shrank it. An older buffer has less.
+    pub fn get_start_offset(&self) -> u64 {
+        self.start_offset
     }
 
     /// Releases the bytes in excess of `size_bytes`.
     pub fn shrink_to(&mut self, size_bytes: usize) {
-        match &mut self.0 {
-            _ if size_bytes <= UNPOOLED_INPUT_BYTES => self.0 = None,
+        self.capped_bytes = self.capped_bytes.min(size_bytes);
+        self.release_reserved_bytes(size_bytes);
+    }
+
+    fn release_reserved_bytes(&mut self, size_bytes: usize) {
+        match &mut self.reserved {
+            _ if size_bytes <= UNPOOLED_INPUT_BYTES => self.reserved = None,
             Some(reserved) if size_bytes < reserved.size_bytes => {
                 Arc::clone(&reserved.usage).lock().resize_reservation(reserved, size_bytes);
             }

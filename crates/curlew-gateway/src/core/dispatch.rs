@@ -12,7 +12,7 @@ use super::requests::Requester;
 use super::shard::ShardState;
 use super::{
     access, closing, delivery, heartbeats, history, logins, operations, outbox, output_eviction, permits,
-    replies, request_failures, revocations, stream, timeouts, watch_frames,
+    replies, request_failures, revocations, small_buffers, stream, timeouts, watch_frames,
 };
 
 /// How often the core checks its links, requests and buffers.
@@ -191,6 +191,7 @@ pub(super) fn handle_timeout(shard: &mut ShardState, now: Duration) {
         outbox::send_frame(shard, id, &frame);
     }
     timeouts::fire_timers(shard);
+    small_buffers::enforce_small_buffer_limits(shard);
     output_eviction::enforce_output_limit(shard);
     watch_frames::dispatch_watch_outputs(shard);
 }

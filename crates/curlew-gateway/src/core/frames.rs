@@ -17,7 +17,9 @@ use super::output::{ConnectionId, DisconnectReason};
 use super::schedule::Priority;
 use super::shard::ShardState;
 use super::watches::WatchedQuery;
-use super::{admission, closing, deadlines, heartbeats, operations, outbox, replies, watch_frames};
+use super::{
+    admission, closing, deadlines, heartbeats, operations, outbox, replies, small_buffers, watch_frames,
+};
 use crate::rate_limits::{Caller, RequestClass};
 use crate::token::add_network;
 use crate::token::create_expiry_error;
@@ -68,6 +70,7 @@ pub(super) fn handle_bytes(shard: &mut ShardState, now: Duration, id: Connection
     ) {
         connection.reader = reader;
         report_progress(shard, id);
+        small_buffers::enforce_small_buffer_limits(shard);
     } else {
         closing::disconnect(shard, id, DisconnectReason::Overloaded);
     }

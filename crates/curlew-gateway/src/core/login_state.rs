@@ -74,7 +74,7 @@ pub(super) struct Suspension {
 pub(super) struct DeferredMessages {
     messages: VecDeque<(Encoding, Vec<u8>)>,
     size_bytes: usize,
-    reservation: Reservation,
+    pub reservation: Reservation,
 }
 
 impl DeferredMessages {

@@ -52,6 +52,7 @@ mod schedule;
 mod service;
 mod shapes;
 mod shard;
+mod small_buffers;
 mod statistics;
 mod status;
 mod stream;

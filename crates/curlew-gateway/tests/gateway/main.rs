@@ -24,6 +24,7 @@ mod scenarios;
 mod server;
 mod simulation;
 mod slow_clock;
+mod small_buffers;
 mod tls;
 mod tokens;
 mod watches;

@@ -401,22 +401,3 @@ fn one_callers_unanswered_joins_leave_a_part_of_the_request_pool_to_the_others()
     assert!(admitted_counts[0] * 50_000 > POOL_BYTES / 2, "{admitted_counts:?} joins");
     assert_eq!(admitted_counts[0], admitted_counts[1]);
 }
-
-#[test]
-#[should_panic(expected = "known issue: the first 16 KiB of each connection's input count against no pool")]
-fn small_partial_messages_of_many_connections_stay_within_the_input_pool() {
-    const CLIENT_COUNT: usize = 300;
-    const PARTIAL_BYTES: usize = 15_000;
-    let mut harness = start_harness(CLIENT_COUNT);
-    let args = to_payload(json!({ "text": "x".repeat(PARTIAL_BYTES) }));
-    let frame = ClientFrame::Query { id: 1, name: "readSeq".into(), args, after: None };
-    for index in 0..CLIENT_COUNT {
-        let mut bytes = harness.simulation.encode_message(index, &frame);
-        harness.simulation.send_encoded(index, &mut bytes[..PARTIAL_BYTES]);
-    }
-    harness.simulation.run_for_ms(100);
-    assert!(
-        count_connected(&harness, 0..CLIENT_COUNT) * PARTIAL_BYTES <= 2 * POOL_BYTES,
-        "known issue: the first 16 KiB of each connection's input count against no pool"
-    );
-}

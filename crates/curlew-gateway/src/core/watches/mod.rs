@@ -126,6 +126,11 @@ impl Watches {
         self.connections.get(watcher.connection)?.group.find_key(watcher.frame_id)
     }
 
+    /// Returns what covers the watches of connection `id`, if it has any.
+    pub(super) fn get_reservation(&self, id: ConnectionId) -> Option<&Reservation> {
+        self.connections.get(id).map(|connection| &connection.reservation)
+    }
+
     /// Adds a watch whose id is unused, if `reserve` can make its connection's reservation cover the given size.
     pub fn add_watch(
         &mut self,
