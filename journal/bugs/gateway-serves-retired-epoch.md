@@ -26,6 +26,7 @@ keep a gateway down whenever one node is.
 
 A new gateway cannot know of a recovery whose nodes it does not reach. That includes a replaced pod, since the chart's directory is an `emptyDir`.
 A gateway that cannot write the file logs an error and serves, because refusing would prolong the outage that the recovery ended.
+It [retries the write](failed-epoch-write-was-not-retried.md).
 
 ## Cost
 

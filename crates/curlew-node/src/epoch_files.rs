@@ -1,16 +1,24 @@
 //! The files in which a gateway remembers the recovered epoch that it has served, one for each cluster.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
 
 use curlew_gateway::core::EpochStore;
 use curlew_storage::NODE_FILE_PREFIX;
 use curlew_types::Lineage;
+use parking_lot::Mutex;
 
 use crate::error::NodeError;
 
 const SUFFIX: &str = ".json";
+/// Holds a lineage with over 150 retired epochs.
+const RESERVED_BYTES: u64 = 4 << 10;
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns Curlew's directory in the user's state directory.
 pub fn find_user_state_directory() -> Option<PathBuf> {
@@ -21,10 +29,18 @@ pub fn find_user_state_directory() -> Option<PathBuf> {
 
 #[derive(Debug)]
 pub(crate) struct EpochFiles {
+    writer: Arc<Mutex<EpochWriter>>,
+    initial_lineages: Vec<Lineage>,
+}
+
+#[derive(Debug)]
+struct EpochWriter {
     directory: PathBuf,
     /// Starts the name of each file of this gateway.
     prefix: String,
-    initial_lineages: Vec<Lineage>,
+    reserves_space: bool,
+    /// The newest lineage of each cluster id, while it is not durable.
+    pending_lineages: BTreeMap<u64, Lineage>,
 }
 
 impl EpochFiles {
@@ -54,7 +70,13 @@ impl EpochFiles {
                 initial_lineages.push(lineage);
             }
         }
-        Ok(Self { directory: directory.into(), prefix, initial_lineages })
+        let writer = EpochWriter {
+            directory: directory.into(),
+            prefix,
+            reserves_space: false,
+            pending_lineages: BTreeMap::new(),
+        };
+        Ok(Self { writer: Arc::new(Mutex::new(writer)), initial_lineages })
     }
 
     /// Like [`Self::open`], in systemd's state directory or else the user's. Returns `None` if there is no such directory.
@@ -71,13 +93,65 @@ impl EpochFiles {
         Self::open(&directory, listen).map(Some)
     }
 
-    fn replace_file(&self, path: &Path, lineage: &Lineage) -> io::Result<()> {
-        let temporary_path = path.with_extension("tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&serde_json::to_vec(lineage)?)?;
+    /// Keeps disk space for the next epoch from now on, so that a full disk can store it.
+    pub fn reserve_space(self) -> Self {
+        let mut writer = self.writer.lock();
+        writer.reserves_space = true;
+        writer.extend_temporary_file();
+        drop(writer);
+        self
+    }
+}
+
+impl EpochWriter {
+    fn get_temporary_path(&self) -> PathBuf {
+        self.directory.join(format!("{}next.tmp", self.prefix))
+    }
+
+    fn extend_temporary_file(&self) {
+        let path = self.get_temporary_path();
+        let result = File::options().create(true).append(true).open(&path).and_then(|mut file| {
+            let missing_bytes = RESERVED_BYTES.saturating_sub(file.metadata()?.len());
+            file.write_all(&vec![b' '; missing_bytes as usize])
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, file = %path.display(), "cannot reserve space for the epoch of a later recovery");
+        }
+    }
+
+    fn replace_file(&self, lineage: &Lineage) -> io::Result<()> {
+        let (temporary_path, bytes) = (self.get_temporary_path(), serde_json::to_vec(lineage)?);
+        fs::create_dir_all(&self.directory)?;
+        // Truncating first would release the reserved space.
+        let mut file = File::options().create(true).write(true).truncate(false).open(&temporary_path)?;
+        file.write_all(&bytes)?;
+        file.set_len(bytes.len() as u64)?;
         file.sync_all()?;
-        fs::rename(temporary_path, path)?;
+        let name = format!("{}{:016x}{SUFFIX}", self.prefix, lineage.cluster_id);
+        fs::rename(temporary_path, self.directory.join(name))?;
         File::open(&self.directory)?.sync_all()
+    }
+
+    fn write_pending_lineages(&mut self) -> io::Result<()> {
+        while let Some((_, lineage)) = self.pending_lineages.first_key_value() {
+            self.replace_file(lineage)?;
+            tracing::info!(directory = %self.directory.display(), "the gateway has stored epoch {}", lineage.epoch);
+            self.pending_lineages.pop_first();
+        }
+        if self.reserves_space {
+            self.extend_temporary_file();
+        }
+        Ok(())
+    }
+}
+
+/// Writes the pending lineages of `writer` until that succeeds, or until the gateway is dropped.
+fn retry_writes(writer: &Weak<Mutex<EpochWriter>>) {
+    loop {
+        thread::sleep(RETRY_INTERVAL);
+        if writer.upgrade().is_none_or(|writer| writer.lock().write_pending_lineages().is_ok()) {
+            return;
+        }
     }
 }
 
@@ -87,12 +161,21 @@ impl EpochStore for EpochFiles {
     }
 
     fn store_lineage(&self, lineage: &Lineage) {
-        let path = self.directory.join(format!("{}{:016x}{SUFFIX}", self.prefix, lineage.cluster_id));
-        // A full disk must not keep the gateway from the cluster that was just recovered.
-        if self.get_initial_lineage(lineage.cluster_id) != Some(lineage)
-            && let Err(error) = self.replace_file(&path, lineage)
+        if self.get_initial_lineage(lineage.cluster_id) == Some(lineage) {
+            return;
+        }
+        let mut writer = self.writer.lock();
+        let is_retrying = !writer.pending_lineages.is_empty();
+        writer.pending_lineages.insert(lineage.cluster_id, lineage.clone());
+        // A broken disk must not keep the gateway from the cluster that was just recovered.
+        let Err(error) = writer.write_pending_lineages() else { return };
+        tracing::error!(%error, directory = %writer.directory.display(), "cannot store the epoch; a restart forgets this recovery until a retry succeeds");
+        let weak_writer = Arc::downgrade(&self.writer);
+        if !is_retrying
+            && let Err(error) =
+                thread::Builder::new().name("epoch-retry".into()).spawn(move || retry_writes(&weak_writer))
         {
-            tracing::error!(%error, file = %path.display(), "cannot store the epoch, so a restart forgets this recovery");
+            tracing::error!(%error, "cannot start the thread that retries storing the epoch");
         }
     }
 }
@@ -123,5 +206,42 @@ mod tests {
         let path = fs::read_dir(directory.path()).unwrap().next().unwrap().unwrap().path();
         fs::write(&path, "{").unwrap();
         assert!(open_files("[::]:7400").unwrap_err().to_string().contains(path.to_str().unwrap()));
+    }
+
+    fn create_recovered_lineage(epoch: u64) -> Lineage {
+        Lineage { cluster_id: 7, epoch: Epoch(epoch), retired_epochs: vec![Epoch(1)] }
+    }
+
+    fn read_lineage(directory: &Path) -> Option<Lineage> {
+        EpochFiles::open(directory, "gateway").unwrap().get_initial_lineage(7).cloned()
+    }
+
+    #[test]
+    fn each_epoch_is_stored_in_a_file_that_was_allocated_before_its_recovery() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = EpochFiles::open(directory.path(), "gateway").unwrap().reserve_space();
+        for lineage in [2, 3].map(create_recovered_lineage) {
+            let reserved_file = File::open(files.writer.lock().get_temporary_path()).unwrap();
+            assert_eq!(reserved_file.metadata().unwrap().len(), RESERVED_BYTES);
+            files.store_lineage(&lineage);
+            assert_eq!(serde_json::from_reader::<_, Lineage>(reserved_file).unwrap(), lineage);
+            assert_eq!(read_lineage(directory.path()), Some(lineage));
+        }
+    }
+
+    #[test]
+    fn the_newest_epoch_is_stored_once_the_directory_is_repaired() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = parent.path().join("state");
+        let files = EpochFiles::open(&directory, "gateway").unwrap();
+        fs::remove_dir(&directory).unwrap();
+        fs::write(&directory, "").unwrap();
+        [2, 3].map(create_recovered_lineage).iter().for_each(|lineage| files.store_lineage(lineage));
+        fs::remove_file(&directory).unwrap();
+        let deadline = std::time::Instant::now() + Duration::from_secs(60);
+        while read_lineage(&directory).is_none() && std::time::Instant::now() < deadline {
+            thread::sleep(RETRY_INTERVAL);
+        }
+        assert_eq!(read_lineage(&directory), Some(create_recovered_lineage(3)));
     }
 }

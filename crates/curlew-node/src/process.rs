@@ -176,7 +176,7 @@ pub fn run_gateway(options: GatewayOptions) -> Result<(), NodeError> {
     let gateway = start_gateway(
         &options.server,
         Topology::Standalone(addresses),
-        epoch_files,
+        epoch_files.map(EpochFiles::reserve_space),
         gateway_bytes,
         tokens,
         connector,
