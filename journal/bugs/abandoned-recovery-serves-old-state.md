@@ -64,3 +64,9 @@ The simulator's check that only a command or an unretired epoch explains a seal 
 has never been ready, if an epoch that its own has retired has had a leader since.
 
 `unused_recovery_that_starts_first_does_not_replace_a_majority_that_has_written` is the expected failure for what remains.
+
+## The independent test
+
+An independent model tester of the fix returned such a node to real clusters of three and five voters, with and without a write, after a kill and
+after a stop, and followed that with a readmission or a second recovery. No two sides served. A member that runs 0.4.0 does not know the exception, so
+it seals itself, and its seal stops the others. The manual now says so. A returning node that runs 0.4.0 wins, as in that release.

@@ -18,3 +18,7 @@ rejoins, and keeps its files for good, as `lost_member_that_can_read_nothing_kee
 node's next damage needs a readmission too.
 
 **Test.** `fork_mark_survives_a_start_that_can_read_no_frame` in `curlew-consensus`.
+
+An independent model tester of the fix overwrote every segment of a real forked node. It waited, and `member readmit`, `recover` and
+`recover --from` each kept its files and removed the mark. A directory without any file of the log counts as empty, whatever the mark.
+The manual still described the old behaviour, and was corrected.

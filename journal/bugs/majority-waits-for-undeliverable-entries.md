@@ -48,3 +48,7 @@ Two optional fields in each report. A former leader that runs 0.4.0 sends neithe
 
 - `consensus::restarted_voters_elect_beside_a_former_leader_whose_uncommitted_entry_cannot_arrive`, with three and five voters
 - `consensus::old_disks_lose_no_entry_of_a_former_leader_that_a_silent_successor_has_committed`, for the second rejected option
+
+An independent model tester of the fix ran 111 rounds on real clusters of three and five voters, 44 of them beside nodes of 0.4.0. In each, the leader's
+link dropped large packets and voters restarted. In most, a minority's disks were also rolled back in place, though peers often detected that.
+No acknowledged write was lost. In 25 further rounds without a rollback, writes resumed within 14 s, and mostly after 7 to 9 s, on a busy machine.
