@@ -46,6 +46,26 @@ def test_restores_from_two_copies_of_a_backup_assign_different_serial_keys(tmp_p
     assert int(keys[0]) + 2048 < int(keys[1])
 
 
+def get_term(cluster: Cluster) -> int:
+    wait_until(lambda: cluster.is_ready(0), "the node is ready")
+    return int(create_session().get(f"{cluster.urls[0]}/v1/status").json()["term"])
+
+
+def test_a_cluster_restored_from_an_archive_repeats_no_term_of_the_archived_log(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_plain_ledger(tmp_path) as ledger, follow_cluster(ledger.cluster, target):
+        wait_for_archive(target, ledger.put_item())
+        for _ in range(2):
+            ledger.cluster.stop_node(0, signal.SIGTERM)
+            ledger.cluster.start_node(0)
+            last_term = get_term(ledger.cluster)
+        wait_for_archive(target, ledger.put_item())
+    with run_nodes(create_cluster(tmp_path / "restored", 1)) as cluster:
+        cluster.run_command("restore", target)
+        assert get_term(cluster) > last_term
+        add_note(cluster)
+
+
 def test_a_refused_restore_does_not_count_for_serial_blocks(tmp_path: Path) -> None:
     backup, copy = create_backup_copies(tmp_path)
     with run_nodes(create_cluster(tmp_path / "first", 2)) as cluster:

@@ -20,4 +20,7 @@ are unknown for that table, so a listener whose access function reads it, and wh
 
 **Unchanged.** The log and archives keep deleted values for their retention, which is their purpose. A key at which a checkpoint's range starts stays in the manifest.
 
+An independent model tester of the fix dropped three fields of 300,000 rows under writes, with a killed leader, a backfill, a rollback and an upgrade from 0.4.0. The rows and `verify`
+were right, also after a restart and a restore of the archive. That restore showed [an older bug](restored-leader-reuses-batch-id.md).
+
 **Tests.** `a_new_checkpoint_holds_no_value_of_a_dropped_field`, and `dropped_fields` in `curlew-state`.

@@ -117,8 +117,10 @@ impl Restore {
         expected: &BackupSummary,
         run_parallel: RunParallel,
     ) -> Result<VerifiedBackup, CallError> {
-        let state = load_backup(&self.backup, expected, run_parallel).map_err(create_backup_error)?;
-        Ok(VerifiedBackup { backup: self.backup.clone(), state: Box::new(state), term: self.backup_term })
+        let mut state = load_backup(&self.backup, expected, run_parallel).map_err(create_backup_error)?;
+        // A point of an archive has the metadata of its base, and later batches.
+        let term = self.backup_term.max(state.publish().last_batch_id().term);
+        Ok(VerifiedBackup { backup: self.backup.clone(), state: Box::new(state), term })
     }
 }
 
