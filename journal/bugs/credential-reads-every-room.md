@@ -29,6 +29,15 @@ tokens, so there is no new request. The subscription machine filters the stream,
 A first version disconnected a listener whose check for a permit failed twice. Two existing tests of presence caught that: a node that restarts while the
 login service is down cannot verify any token. Such a check is now repeated every 2 s.
 
+## The test of the fix
+
+An independent model tester of the fix ran listeners behind such a gateway, with a counter in each room's events. They joined, left, resumed and refreshed tokens during withdrawals,
+revocations, deploys, killed and paused nodes, changes of the accepted secrets and an upgrade from 0.4.0. None of about 100,000 deliveries was missing without a notice, repeated or out of order.
+
+It found one regression. With 110,000 rooms on a node of 256 MiB, three times the budget, a resume of 111 rooms that others shared got no event in 40 s. A page of the history needs all
+of its permits at once, and one of them had always just been evicted. A check now says whether its listener must read the history, and the node evicts those permits last.
+Renewing a permit's age at each read was rejected, because the gateway would have to poll. `the_permit_of_a_history_reader_outlasts_those_of_other_listeners_past_the_budget` shows the node's part.
+
 ## Cost
 
 None of it applies to embedded gateways, or to those with the cluster secret. Speed was not measured.

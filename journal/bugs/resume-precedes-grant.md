@@ -14,6 +14,17 @@ Moving the whole resume to the grant was simpler, and was rejected because it wo
 **Cost.** A resume from before the newest record runs each room's rule twice, or more after a refusal. A listener whose access was withdrawn and restored while it was away can
 now get a gap notice. The link has two optional fields. Speed was not measured.
 
+## A regression of that fix
+
+An independent model tester of the fix deployed a rule that loops, and rolled it back. No resume from an earlier cursor succeeded afterwards, because each ran the
+old rule and failed on its timeout. 0.4.0 served them. A rule that is merely slow had the same effect through the bisection.
+
+A run on an earlier state now has 150 ms, after which the state counts as unknown, also for the request's other rooms of that name. A bisection that runs out of time hides
+the events of all remaining candidates. A timeout as a refusal was rejected: members that were only away would lose events to a deploy that no longer exists.
+Such a resume costs a query thread 150 ms. `a_resume_succeeds_although_an_earlier_rule_passes_the_time_limit` shows it.
+
+The tester also saw a gap notice after a rolled-back rule that throws. That is intended, since the rule refused the caller for that time.
+
 ## Open
 
 | Case | Why |
@@ -21,8 +32,11 @@ now get a gap notice. The link has two optional fields. Speed was not measured.
 | The access comes from a new token's roles or claims. | No state says what the subject's earlier tokens allowed. An issue time is no bound: every client that reconnects with a fresh token would lose its events. |
 | The grant is older than the undo log, which holds 8 MiB and nothing from before a checkpoint was loaded. The history holds 10 minutes. | A member of long standing looks the same. A gap notice for both would break resumes after each restart, and after seconds under load. |
 | The caller had access at its cursor, lost it and regained it. | Only a run on every state between would show that. |
+| The rule looks up a row for each token, such as a session, and the caller resumes with a newer token. It gets a gap notice, where 0.4.0 sent the events. | The tester found this. The node cannot tell it from a new member whose claims name a new row, so it hides the events. |
 | The holder of a gateway credential has the new member's token. | The gateway omits the events, and a permit covers the room's history. |
 
-The first three need cursors that are signed for a subject and its rooms, which protocol 2 lacks.
+The first four need cursors that are signed for a subject and its rooms, which protocol 2 lacks.
 
-**Tests.** `a_resume_gets_no_event_from_before_its_access_was_granted`. Expected to fail: `a_resume_gets_no_event_from_before_its_subject_had_the_role`.
+**Tests.** `a_resume_gets_no_event_from_before_its_access_was_granted`. Expected to fail, in the table's order: `a_resume_gets_no_event_from_before_its_subject_had_the_role`,
+`a_resume_gets_no_event_from_before_a_grant_that_has_left_the_undo_log`, `a_resume_gets_no_event_from_between_a_withdrawal_and_the_next_grant`,
+`a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted` and `a_permit_covers_no_event_from_before_its_token_had_access`.

@@ -34,6 +34,9 @@ pub struct AccessCheck {
     /// The position at which the room is [paused](crate::permits), if it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_after: Option<Position>,
+    /// Whether the listener must read the history, which needs the permits of all its rooms at once.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_history: bool,
 }
 
 /// The state of the search for the record that withdrew a listener's access.

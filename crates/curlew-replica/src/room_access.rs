@@ -8,7 +8,7 @@ use curlew_protocol::link::LinkResponse;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{ReadSet, ReadTracker, Transaction, Version};
 use curlew_types::{
-    AccessDecision, Auth, CallError, Cursor, Payload, Position, RoomAddress, Seq, SystemCode,
+    AccessDecision, Auth, CallError, Cursor, Payload, Position, RoomAddress, Seq, SystemCode, get_room_name,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +22,11 @@ use crate::{Outbox, ReplyAddress, WorkId};
 const MAX_REFUSAL_BYTES: usize = 1 << 20;
 /// How long a rule may run in a job that has several callers' checks. The gateway then sends its check alone.
 const SHARED_JOB_TIME_LIMIT: Duration = Duration::from_millis(5);
+/// How long a resume runs a rule on an earlier state. Two such runs, [`GRANT_SEARCH_TIME_LIMIT`] and a whole call fit
+/// a request's time limit, so a resume of one room cannot fail because of an earlier state.
+const PAST_STATE_TIME_LIMIT: Duration = Duration::from_millis(150);
+/// How long a resume starts further runs for one room after its first refusal.
+const GRANT_SEARCH_TIME_LIMIT: Duration = Duration::from_millis(150);
 
 /// Evaluates access rules on one version.
 pub(crate) struct RuleEvaluator<'a> {
@@ -65,30 +70,46 @@ impl RuleEvaluator<'_> {
     }
 
     /// Returns those of the allowed `rooms` that refused `auth` at `after`, or else on the earliest later state that the
-    /// node knows, each with the record before the one that granted access. It fails if a rule gives no verdict.
+    /// node knows, each with the record before the one that granted access. A state on which the rule passes
+    /// [`PAST_STATE_TIME_LIMIT`] counts as unknown. It fails if the node has no memory for a rule.
     pub fn list_late_grants<'r>(
         &mut self,
         auth: &Auth,
         rooms: impl Iterator<Item = &'r RoomAddress>,
         after: Position,
     ) -> Result<Vec<(RoomAddress, Seq)>, CallError> {
-        let (version, mut grants) = (self.version, Vec::new());
+        let (version, mut grants, mut slow_room_names) = (self.version, Vec::new(), Vec::new());
         // The state before a record and the one after it each permit its events.
         let first_seq = if after.is_record_end() { after.seq.0 } else { after.seq.0.saturating_sub(1) };
         let first_seq = first_seq.max(version.get_earliest_past_seq().0);
         for room in rooms {
-            let (mut candidates, mut refused_seq) = (first_seq..version.seq().0, None);
+            if slow_room_names.contains(&get_room_name(room)) {
+                continue;
+            }
+            let (mut candidates, mut has_refusal) = (first_seq..version.seq().0, false);
+            let mut deadline = Duration::MAX;
             // Most callers have had access all along, so the search starts at the first state.
-            while !candidates.is_empty() {
-                let seq = refused_seq.map_or(candidates.start, |_| candidates.start.midpoint(candidates.end));
-                let run_rule =
-                    |transaction: &mut Transaction<'_>| self.run_rule(transaction, auth, room, Duration::MAX);
+            while !candidates.is_empty() && (!has_refusal || self.interpreter.read_clock() < deadline) {
+                let seq =
+                    if has_refusal { candidates.start.midpoint(candidates.end) } else { candidates.start };
+                let run_rule = |transaction: &mut Transaction<'_>| {
+                    self.run_rule(transaction, auth, room, PAST_STATE_TIME_LIMIT)
+                };
                 match version.read_past_state(Seq(seq), run_rule) {
-                    Some(Err(error)) if is_timeout(&error) || is_overloaded(&error) => return Err(error),
-                    Some(Err(_)) => (candidates.start, refused_seq) = (seq + 1, Some(Seq(seq))),
+                    Some(Err(error)) if is_overloaded(&error) => return Err(error),
+                    Some(Err(error)) if is_timeout(&error) => {
+                        slow_room_names.extend((!has_refusal).then(|| get_room_name(room)));
+                        break;
+                    }
+                    Some(Err(_)) => {
+                        (candidates.start, has_refusal) = (seq + 1, true);
+                        deadline = deadline.min(self.interpreter.read_clock() + GRANT_SEARCH_TIME_LIMIT);
+                    }
                     Some(Ok(())) | None => candidates.end = seq,
                 }
             }
+            // An unfinished search hides the events of all remaining candidates.
+            let refused_seq = has_refusal.then(|| Seq(candidates.end - 1));
             grants.extend(
                 refused_seq.filter(|seq| Position::end_of(*seq) > after).map(|seq| (room.clone(), seq)),
             );

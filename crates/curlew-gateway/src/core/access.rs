@@ -21,7 +21,16 @@ pub(super) fn send_access_requests(shard: &mut ShardState) {
         let (id, room) = shard.rooms.get_membership(membership);
         let auth = shard.connections[id].identity.auth.clone();
         let missing_after = shard.rooms.get_pause(room).map(|pause| pause.position);
-        AccessCheck { grant, auth, room: shard.rooms.get_address(room), through, search: None, missing_after }
+        let is_for_history = missing_after.is_some() && shard.connections[id].listener.is_history_reader;
+        AccessCheck {
+            grant,
+            auth,
+            room: shard.rooms.get_address(room),
+            through,
+            search: None,
+            missing_after,
+            is_for_history,
+        }
     };
     while let Some(request) = shard.grants.take_request(shard.now, frontier, create_check) {
         shard.upstream.send(LinkRequest::Access(request));

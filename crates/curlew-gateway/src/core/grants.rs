@@ -519,6 +519,7 @@ mod tests {
                 through,
                 search: None,
                 missing_after: None,
+                is_for_history: false,
             };
             let list_subjects = |request| {
                 let AccessRequest::Check { id, checks, .. } = request else { panic!("no grant is watched") };

@@ -207,7 +207,8 @@ fn schedule_unread_events(shard: &mut ShardState, id: ConnectionId, priority: Pr
     if limit.is_none_or(|limit| connection.listener.position >= limit.position) {
         return;
     }
-    if !shard.rooms.needs_history(&connection.listener) {
+    connection.listener.is_history_reader = shard.rooms.needs_history(&connection.listener);
+    if !connection.listener.is_history_reader {
         shard.flush_queue.push(shard.now, id, &mut connection.flush_state, priority);
     } else if connection.history_state == HistoryState::Idle
         && !connection.outbox.has_events()

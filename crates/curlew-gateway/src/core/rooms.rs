@@ -119,6 +119,8 @@ pub(super) struct Listener {
     pub position: Position,
     /// When a quiet room's event last woke it.
     pub woken_at: Duration,
+    /// What [`RoomTable::needs_history`] returned when its events were last scheduled.
+    pub is_history_reader: bool,
     memberships: BTreeMap<RoomKey, MembershipKey>,
     unread: Vec<MembershipKey>,
     /// `None` unless it has resumed from before it had access to a room.
@@ -132,6 +134,7 @@ impl Listener {
         Self {
             position: Position::end_of(Seq(0)),
             woken_at: Duration::ZERO,
+            is_history_reader: false,
             memberships: BTreeMap::new(),
             unread: Vec::new(),
             hidden: None,

@@ -59,6 +59,8 @@ struct LinkPermits {
     permits: BTreeMap<u64, Permit>,
     /// The permits without a witness whose rooms are still in the stream, by `allowed_through`.
     ending: BTreeSet<(Position, u64)>,
+    /// The permits that no check [for the history](AccessCheck::is_for_history) has renewed. They are evicted first.
+    stream_only: BTreeSet<u64>,
     size_bytes: usize,
 }
 
@@ -134,6 +136,7 @@ impl Permits {
         let state = self.links.get_mut(&link).expect("a permit has a link");
         let permit = state.permits.remove(&id).expect("the key names a permit");
         state.ids.remove(&permit.room);
+        state.stream_only.remove(&id);
         state.ending.remove(&(permit.allowed_through, id));
         state.size_bytes -= measure_permit(&permit.room);
         if permit.paused_at.is_none() {
@@ -237,8 +240,8 @@ impl Permits {
         let link = results.address.link;
         let mut subscribed_rooms = Vec::from_iter(results.list_continued_rooms().cloned());
         self.links.entry(link).or_insert_with(|| {
-            let (ids, permits, ending) = Default::default();
-            LinkPermits { frontier, ids, permits, ending, size_bytes: 0 }
+            let (ids, permits, ending, stream_only) = Default::default();
+            LinkPermits { frontier, ids, permits, ending, stream_only, size_bytes: 0 }
         });
         let end = version.cursor();
         let has_history = [results.cursor.epoch, frontier.epoch] == [end.epoch; 2]
@@ -294,7 +297,7 @@ impl Permits {
         version: &Version,
         recent_writes: &RecentWrites,
     ) -> Option<u64> {
-        let (link, AccessCheck { auth, room, missing_after, .. }) =
+        let (link, AccessCheck { auth, room, missing_after, is_for_history, .. }) =
             (results.address.link, &results.checks[index]);
         let state = self.links.get_mut(&link)?;
         let token_expires_ms = read_token_expiry_ms(auth).unwrap_or(u64::MAX);
@@ -311,10 +314,14 @@ impl Permits {
                     Permit { room: room.clone(), witness: None, allowed_through: proven_through, paused_at };
                 state.permits.insert(self.last_id, permit);
                 state.ids.insert(room.clone(), self.last_id);
+                state.stream_only.insert(self.last_id);
                 state.size_bytes += measure_permit(room);
                 self.last_id
             }
         };
+        if *is_for_history {
+            state.stream_only.remove(&id);
+        }
         let previous_expires_ms = state.permits[&id].witness.as_ref().map(|witness| witness.expires_ms);
         self.extend_permit((link, id), proven_through);
         if let (_, Ok(reads)) = &results.results[index]
@@ -347,7 +354,7 @@ impl Permits {
         let mut evicted: BTreeMap<LinkId, Vec<RoomAddress>> = BTreeMap::new();
         while self.links.values().map(|state| state.size_bytes).sum::<usize>() > self.max_bytes
             && let Some((&link, state)) = self.links.iter().max_by_key(|(_, state)| state.size_bytes)
-            && let Some(&id) = state.permits.keys().next()
+            && let Some(&id) = state.stream_only.first().or(state.permits.keys().next())
         {
             evicted.entry(link).or_default().push(self.remove_permit((link, id)));
         }

@@ -62,6 +62,7 @@ fn run_job(
         (QueryQueue::new(1), Arc::new(Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS }));
     let check = AccessCheck {
         missing_after: None,
+        is_for_history: false,
         grant: GrantId(1),
         auth: auth.clone(),
         room: room.into(),
@@ -145,6 +146,7 @@ fn a_slow_rule_runs_only_briefly_beside_other_callers_checks() {
     let (version, clock) = (deploy_source(state, &source, "", 0).publish(), Rc::default());
     let checks = [("ann", "slowestRoom"), ("bob", "scanningRoom")].map(|(subject, room)| AccessCheck {
         missing_after: None,
+        is_for_history: false,
         grant: GrantId(1),
         auth: Arc::new(Auth { subject: Some(subject.into()), ..Auth::ANONYMOUS }),
         room: room.into(),

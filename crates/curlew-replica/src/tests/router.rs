@@ -334,6 +334,7 @@ fn a_room_refusal_that_read_the_time_is_decided_after_a_barrier() {
         let (auth, through) = (Arc::clone(&auth), after.position);
         let check = AccessCheck {
             missing_after: None,
+            is_for_history: false,
             grant: GrantId(1),
             auth: auth.clone(),
             room: room.into(),
@@ -364,6 +365,7 @@ fn a_check_needs_no_barrier_for_another_callers_refusal_that_read_the_time() {
     let version = create_state().publish();
     let create_check = |(id, room): (u64, &&str)| AccessCheck {
         missing_after: None,
+        is_for_history: false,
         grant: GrantId(id),
         auth: Arc::new(Auth { subject: Some(format!("user{id}").into()), ..Auth::ANONYMOUS }),
         room: (*room).into(),

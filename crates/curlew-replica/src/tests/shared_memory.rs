@@ -84,6 +84,7 @@ fn work_that_gets_no_memory_is_refused_or_postponed_and_leaves_no_record() {
             let (auth, through) = (create_auth(), Position::end_of(Seq(0)));
             let check = AccessCheck {
                 missing_after: None,
+                is_for_history: false,
                 grant: GrantId(1),
                 auth,
                 room: "largeRoom".into(),

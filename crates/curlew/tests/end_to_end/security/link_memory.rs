@@ -9,7 +9,7 @@ use curlew_protocol::access::{
 use curlew_protocol::link::{Call, CallMode, LinkRequest, LinkResponse};
 use curlew_protocol::permits::PermitResponse;
 use curlew_protocol::wire::RequestEncoder;
-use curlew_types::{Arguments, Auth, Dialect, Payload, Position, RoomAddress, Seq};
+use curlew_types::{Arguments, Auth, Cursor, Dialect, Payload, Position, RoomAddress, Seq};
 
 use super::gateway_credential::{await_receipt, await_response, dial_with_credential};
 use super::hostile_input::read_peak_memory_kib;
@@ -200,6 +200,7 @@ fn a_listener_whose_access_is_not_watched_past_the_budget_gets_events_until_it_i
     let check_access = |link: &mut Link, id| {
         let create_check = |grant| AccessCheck {
             missing_after: None,
+            is_for_history: false,
             grant,
             auth: auth.clone(),
             room: "guarded:0".into(),
@@ -317,6 +318,61 @@ fn a_message_of_many_empty_addresses_stays_within_the_memory_limit() {
     );
 }
 
+fn start_stream(link: &mut Link) -> Cursor {
+    let start = LinkRequest::StartStream { after: None, is_movable: false };
+    let frontier = link.await_answer(start, |response| match response {
+        LinkResponse::StreamStarted { frontier } => Some(frontier),
+        _ => None,
+    });
+    frontier.unwrap()
+}
+
+/// Returns whether the node has evicted permits for those of `rooms`.
+fn request_permits(link: &mut Link, rooms: &[RoomAddress], after: Cursor, is_for_history: bool) -> bool {
+    let create_check = |room: &RoomAddress| AccessCheck {
+        grant: GrantId(1),
+        auth: Auth::ANONYMOUS.into(),
+        room: room.clone(),
+        through: after.position,
+        search: None,
+        missing_after: Some(after.position),
+        is_for_history,
+    };
+    let checks = rooms.iter().map(create_check).collect();
+    let has_evicted = std::cell::Cell::new(false);
+    link.await_answer(LinkRequest::Access(AccessRequest::Check { id: 1, checks, after }), |response| {
+        has_evicted
+            .set(has_evicted.get() || matches!(response, LinkResponse::Permit(PermitResponse::Evicted(_))));
+        matches!(response, LinkResponse::Access(AccessResponse::Checked { .. })).then_some(())
+    });
+    has_evicted.get()
+}
+
+#[test]
+fn the_permit_of_a_history_reader_outlasts_those_of_other_listeners_past_the_budget() {
+    let cluster = start_small_node();
+    create_caller(&cluster, "root", "admin").call("post", json!({"key": "own"}));
+    let (mut link, own_rooms) = (Link::open(&cluster), vec!["feed:own".into()]);
+    let after = start_stream(&mut link);
+    for is_for_history in [false, true] {
+        request_permits(&mut link, &own_rooms, after, is_for_history);
+    }
+    let rooms = Vec::from_iter((0..12).flat_map(list_rooms));
+    let mut chunks = rooms.chunks(MAX_CHECKS_PER_REQUEST);
+    assert!(chunks.any(|rooms| request_permits(&mut link, rooms, after, false)));
+    let read = LinkRequest::ReadHistory {
+        id: 2,
+        rooms: own_rooms,
+        after: Position::end_of(Seq(0)),
+        max_bytes: 1 << 16,
+    };
+    let event_count = link.await_answer(read, |response| match response {
+        LinkResponse::History { events, .. } => Some(events.len()),
+        _ => None,
+    });
+    assert_eq!(event_count, Some(1));
+}
+
 #[test]
 fn a_restricted_link_with_many_subscriptions_gets_no_event_of_another_room() {
     let cluster = start_small_node();
@@ -326,37 +382,14 @@ fn a_restricted_link_with_many_subscriptions_gets_no_event_of_another_room() {
         let rooms = (0..4_096).map(|index| format!("feed:{id}-{index}").into()).collect();
         assert!(link.send_request(LinkRequest::Subscribe { id, rooms }) && link.is_open());
     }
-    let start = LinkRequest::StartStream { after: None, is_movable: false };
-    let after = link.await_answer(start, |response| match response {
-        LinkResponse::StreamStarted { frontier } => Some(frontier),
-        _ => None,
-    });
-    let after = after.unwrap();
-    // Returns whether the node has evicted permits for those of `rooms`.
-    let request_permits = |link: &mut Link, rooms: &[RoomAddress]| {
-        let create_check = |room: &RoomAddress| AccessCheck {
-            grant: GrantId(1),
-            auth: Auth::ANONYMOUS.into(),
-            room: room.clone(),
-            through: after.position,
-            search: None,
-            missing_after: Some(after.position),
-        };
-        let checks = rooms.iter().map(create_check).collect();
-        let has_evicted = std::cell::Cell::new(false);
-        link.await_answer(LinkRequest::Access(AccessRequest::Check { id: 1, checks, after }), |response| {
-            has_evicted.set(
-                has_evicted.get() || matches!(response, LinkResponse::Permit(PermitResponse::Evicted(_))),
-            );
-            matches!(response, LinkResponse::Access(AccessResponse::Checked { .. })).then_some(())
-        });
-        has_evicted.get()
-    };
+    let after = start_stream(&mut link);
     let rooms = Vec::from_iter((0..12).flat_map(list_rooms));
-    let eviction_count =
-        rooms.chunks(MAX_CHECKS_PER_REQUEST).filter(|rooms| request_permits(&mut link, rooms)).count();
+    let eviction_count = rooms
+        .chunks(MAX_CHECKS_PER_REQUEST)
+        .filter(|rooms| request_permits(&mut link, rooms, after, false))
+        .count();
     assert!(eviction_count > 0 && is_within_memory_limit(&cluster));
-    request_permits(&mut link, &["feed:own".into()]);
+    request_permits(&mut link, &["feed:own".into()], after, false);
     admin.call("postGuarded", json!({"isBan": false}));
     for key in ["secret", "1-1", &rooms[0][5..], "own"] {
         admin.call("post", json!({"key": key}));

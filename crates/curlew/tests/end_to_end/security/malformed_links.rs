@@ -62,6 +62,7 @@ fn list_requests(auth: &Arc<Auth>, cursor: Cursor, number: u64) -> Vec<LinkReque
     let refusal = Box::new(CallError::app("refused", "text", Some(arguments.payload.clone())));
     let check = AccessCheck {
         missing_after: None,
+        is_for_history: false,
         grant: GrantId(1),
         auth: auth.clone(),
         room: "feed:1".into(),

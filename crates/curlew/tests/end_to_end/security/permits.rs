@@ -7,7 +7,9 @@ use curlew_node::transport::{Connection, TransportConfig, dial_gateway_link};
 use curlew_protocol::access::{AccessCheck, AccessRequest, AccessResponse, GrantId};
 use curlew_protocol::link::{LinkRequest, LinkResponse};
 use curlew_protocol::permits::PermitResponse;
-use curlew_protocol::watch_link::{Watch, WatchId, WatchRequest, WatchResponse};
+use curlew_protocol::watch_link::{
+    EvaluationUpdate, ResultChange, Watch, WatchId, WatchRequest, WatchResponse,
+};
 use curlew_protocol::wire::RequestEncoder;
 use curlew_types::{Arguments, Auth, Cursor, Dialect, Payload, Position};
 
@@ -73,8 +75,15 @@ impl Link {
     /// Presents `token` for `room`, and claims that it has had access through `through`.
     fn check_access(&mut self, token: &str, room: &str, through: Position) {
         let (auth, missing_after) = (create_delegated_auth(token), Some(self.start.position));
-        let check =
-            AccessCheck { grant: GrantId(1), auth, room: room.into(), through, search: None, missing_after };
+        let check = AccessCheck {
+            grant: GrantId(1),
+            auth,
+            room: room.into(),
+            through,
+            search: None,
+            missing_after,
+            is_for_history: false,
+        };
         self.send_request(LinkRequest::Access(AccessRequest::Check {
             id: 1,
             checks: vec![check],
@@ -120,6 +129,19 @@ fn a_gateway_credential_reads_no_room_whose_token_it_lacks() {
     for room in rooms {
         assert_eq!(link.read_history_texts(room), [""; 0], "{room}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a permit covers events from before its token's access")]
+fn a_permit_covers_no_event_from_before_its_token_had_access() {
+    let (cluster, admin) = start_application(1);
+    let mut link = Link::open(&cluster, post_for_cursor(&admin, "lobby"), &["desk"]);
+    post_message(&admin, &["desk"], "before");
+    admin.call("putSeat", json!({"id": 1, "subject": "ann", "isActive": true}));
+    assert_eq!(link.take_stream_texts(&admin), [""; 0]);
+    link.check_access(&cluster.mint_token("ann", &[]).unwrap(), "desk", link.start.position);
+    let texts = link.read_history_texts("desk");
+    assert_eq!(texts, [""; 0], "known issue: a permit covers events from before its token's access");
 }
 
 #[test]
@@ -213,9 +235,14 @@ fn a_live_query_of_a_link_ends_when_its_token_expires() {
     link.read_until(|response| matches!(response, LinkResponse::Watch(WatchResponse::Round(round)) if !round.updates.is_empty()));
     wait_until("the token expires", || read_unix_time_ms() >= expired_ms);
     admin.call("ban", r#"{"subject": "bob"}"#);
+    // The first results of the access function and of the handler are null, and may be in different rounds.
+    let has_row = |update: &EvaluationUpdate| match &update.result {
+        ResultChange::Unchanged => false,
+        result => *result != ResultChange::Whole(Ok(Payload::NULL)),
+    };
     let outcome = await_response(&mut link.connection, |response| match response {
         LinkResponse::Watch(WatchResponse::Ended { error, .. }) => Some(error.code),
-        LinkResponse::Watch(WatchResponse::Round(round)) if !round.updates.is_empty() => {
+        LinkResponse::Watch(WatchResponse::Round(round)) if round.updates.iter().any(has_row) => {
             Some("a new result".into())
         }
         _ => None,

@@ -258,6 +258,7 @@ fn a_late_check_allows_the_events_through_the_record_that_withdrew_access() {
     let ends = ["team", "desk", "queue", "own:bob", "own:ann"].map(|room| {
         let checks = vec![AccessCheck {
             missing_after: None,
+            is_for_history: false,
             grant: GrantId(1),
             auth: auth.clone(),
             room: room.into(),
@@ -325,23 +326,95 @@ fn a_resume_gets_no_event_from_before_its_access_was_granted() {
     }
 }
 
+/// Resumes `room` from `cursor`, and returns the text of the first event, whatever gap notices precede it.
+fn read_first_resumed_text(
+    (cluster, admin): &(LocalCluster, Caller),
+    token: &str,
+    room: &str,
+    cursor: Cursor,
+) -> String {
+    let mut socket = resume_rooms(&cluster.urls()[0], token, &[room], cursor);
+    socket.read_frame("joined");
+    post_message(admin, &[room], "last");
+    let frame =
+        std::iter::repeat_with(|| socket.read_any_frame()).find(|frame| frame.get("events").is_some());
+    frame.unwrap()["events"]["items"][0][3].as_str().unwrap().into()
+}
+
+fn set_seat(admin: &Caller, is_active: bool) {
+    admin.call("putSeat", json!({"id": 1, "subject": "ann", "isActive": is_active}));
+}
+
+#[test]
+fn a_resume_succeeds_although_an_earlier_rule_passes_the_time_limit() {
+    let fixture @ (cluster, admin) = &start_application(1);
+    let cursor = post_for_cursor(admin, "lobby");
+    post_message(admin, &["payroll"], "missed");
+    for source in [&SOURCE.replace(r#""public""#, "() => { for (;;) {} }"), SOURCE] {
+        cluster.deploy(create_application(source).path()).unwrap();
+    }
+    let token = cluster.mint_token("ann", &[]).unwrap();
+    assert_eq!(read_first_resumed_text(fixture, &token, "payroll", cursor), "missed");
+}
+
 /// A cursor names no token, and a node does not know which roles its subject had.
 #[test]
 #[should_panic(expected = "known issue: a new role reads earlier events")]
 fn a_resume_gets_no_event_from_before_its_subject_had_the_role() {
-    let (cluster, admin) = start_application(1);
-    let cursor = post_for_cursor(&admin, "lobby");
-    post_message(&admin, &["drivers"], "before");
-    let token = mint_token(&read_secret(&cluster), "ann", "driver");
-    let mut socket = resume_rooms(&cluster.urls()[0], &token, &["drivers"], cursor);
-    socket.read_frame("joined");
-    post_message(&admin, &["drivers"], "last");
-    let frame = std::iter::repeat_with(|| socket.read_any_frame()).find(|frame| frame.get("gap").is_none());
-    assert_ne!(
-        frame.unwrap()["events"]["items"][0][3],
-        "before",
-        "known issue: a new role reads earlier events"
-    );
+    let fixture @ (cluster, admin) = &start_application(1);
+    let cursor = post_for_cursor(admin, "lobby");
+    post_message(admin, &["drivers"], "before");
+    let token = mint_token(&read_secret(cluster), "ann", "driver");
+    let text = read_first_resumed_text(fixture, &token, "drivers", cursor);
+    assert_ne!(text, "before", "known issue: a new role reads earlier events");
+}
+
+/// A role stands for the claim that names a token's session.
+#[test]
+#[should_panic(expected = "known issue: a token of a new session loses permitted events")]
+fn a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted() {
+    let fixture @ (cluster, admin) = &start_application(1);
+    let source = SOURCE.replace("prefix: [ctx.auth.subject]", "prefix: [ctx.auth.roles[0]]");
+    cluster.deploy(create_application(&source).path()).unwrap();
+    let start_session = |id, name| {
+        admin.call("putSeat", json!({"id": id, "subject": name, "isActive": true}));
+        mint_token(&read_secret(cluster), "ann", name)
+    };
+    drop(join_rooms(&cluster.urls()[0], Some(&start_session(1, "first")), &["desk"]));
+    let cursor = post_for_cursor(admin, "lobby");
+    post_message(admin, &["desk"], "missed");
+    let text = read_first_resumed_text(fixture, &start_session(2, "second"), "desk", cursor);
+    assert_eq!(text, "missed", "known issue: a token of a new session loses permitted events");
+}
+
+/// The undo log holds only one deploy.
+#[test]
+#[should_panic(expected = "known issue: a resume reads events from before an old grant")]
+fn a_resume_gets_no_event_from_before_a_grant_that_has_left_the_undo_log() {
+    let fixture @ (cluster, admin) = &start_application(1);
+    let cursor = post_for_cursor(admin, "lobby");
+    post_message(admin, &["desk"], "before");
+    set_seat(admin, true);
+    for role in ["first", "second"] {
+        cluster
+            .deploy(create_application(&SOURCE.replace(r#""driver""#, &format!("{role:?}"))).path())
+            .unwrap();
+    }
+    let text = read_first_resumed_text(fixture, &cluster.mint_token("ann", &[]).unwrap(), "desk", cursor);
+    assert_ne!(text, "before", "known issue: a resume reads events from before an old grant");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resume reads events from between two grants")]
+fn a_resume_gets_no_event_from_between_a_withdrawal_and_the_next_grant() {
+    let fixture @ (cluster, admin) = &start_application(1);
+    set_seat(admin, true);
+    let cursor = post_for_cursor(admin, "lobby");
+    set_seat(admin, false);
+    post_message(admin, &["desk"], "between");
+    set_seat(admin, true);
+    let text = read_first_resumed_text(fixture, &cluster.mint_token("ann", &[]).unwrap(), "desk", cursor);
+    assert_ne!(text, "between", "known issue: a resume reads events from between two grants");
 }
 
 #[test]
