@@ -212,6 +212,7 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 
 - [The baseline](baseline.md)
 - [The roofline of the commit path](roofline.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Measurements at full size](full-size.md)
 - [Backup, a deploy and catching up at full size, on a busy machine](operations-at-size.md)
 - [The full workload on separate machines](fleet.md)

@@ -105,3 +105,20 @@ cause was not profiled. One failover of the nine stalled writes for 72 ms, which
 
 Not measured: large TLS output, which takes four times the system calls; keyed HTTP calls, whose fingerprints take about seven tree writes in place of two; and
 the archive, which now reads every file back. The changelog lists each cost in availability, and each file in [bugs/](bugs) has its own.
+
+### The later fixes of 0.5.0
+
+The same four commands ran with 5aa3838 and c6e60389. No run had a violation or a failed call. The host was busy: the three runs of 5aa3838 waited 201, 127 and
+31 s for a core, and those of c6e60389 82, 388 and 234 s.
+
+| | 5aa3838 | c6e60389 |
+|---|--:|--:|
+| `peak`, write p50, ms | 4.15, 4.60, 4.48 | 4.55, 11.5, 7.04 |
+| `peak`, write p99, ms | 7.5, 9.2, 8.1 | 14.7, 43.2, 18.0 |
+| `peak`, server cores | 8.1, 8.9, 8.8 | 9.0, 11.5, 10.6 |
+| `failover`, write p99, ms | 11.4, 14.9, 11.7 | 20.7, 27.5, 17.5 |
+| `failover`, longest write stall, ms | 14, 13, 17 | 26, 34, 16 |
+| `transfer`, uniform, thousand writes a second | 362, 404, 391 | 371, 371, 343 |
+| `transfer`, Zipf, thousand writes a second | 190, 229, 208 | 221, 203, 184 |
+| `hot-room`, delivery p99, ms | 541, 501, 177 | 176, 245, 343 |
+| `hot-room`, write p99, ms | 144, 85, 22 | 19, 21, 38 |

@@ -38,24 +38,54 @@ looser than the product's rule, and two checks of the audit had been weakened an
 All seven were fixed, the evictions only in part. Those last fixes have had no tester, and neither has one assertion that they changed, in
 `saved-subject.test.ts`.
 
+## Three testers of 488540c6
+
+| Part | Covered | Finds |
+|---|---|--:|
+| The core | Five recorded runs with 443,642 records and 246 faults, two of them upgrades from 0.4.0 with rollbacks | 3 |
+| Clients and connectors | 109,000 checked commits, 590 killed or reloaded persistent clients, and 794 gap notices | 8 |
+| The operator's tools | About 60,000 writes beside random commands, and 1,300 random deploys compared with the archive | 10 |
+
+The core's record had no lost write, and its three wrong `not_executed` answers came from gateways of 0.4.0. The worst finds were a reload after a gap notice that
+missed rows, a replaced cluster that took its archive back and pruned its successor's, and an intact majority that waited for a log behind a bad link. The changed
+assertion in `saved-subject.test.ts` was judged stricter than the old one.
+
+## Seven testers of the later fixes
+
+| Fixes | Finds | Regressions among them |
+|---|--:|---|
+| Presence | 4 | A deleted row made `onOffline` throw for ever, so `onOnline` never ran again. Token refreshes delayed other subjects' reports. |
+| Actions | 3 | The reset of a connection cut an upload that its origin had answered early. |
+| Archives and restores | 5 | A revocation from a fast clock locked users out after a restore. Restores of one backup could share serial keys. |
+| Clocks, logins and the actions' HTTP client | 3 | A request ran twice after HAProxy's `REFUSED_STREAM`. A commented-out secret stayed in force. |
+| Permits and resumes | 4 | A slow earlier rule, or too many rooms, stopped resumes. A rule with a row for each token gives a gap notice, which is open. |
+| Clients, imports and the bundler | 5 | `loadMore()` froze optimistic updates. A live query took an older result. `--ignore-column=_id` dropped `id`. |
+| Consensus and TLS | 2 | None. Both were errors of the manual. |
+
+These testers fixed 22 of their 26 finds themselves, and read most of the changed tests. **No tester has tried those repairs,** or the bounds on small buffers and the
+retries of the epoch file. Nobody has read the tests that these testers changed, or the replaced tests of `recover` and of damaged schemas.
+
+Tests of real processes failed when the host took half of the machine's CPU time. The simulator's tests, each with a thread for each core, now run at a lower
+priority, and at most eight end-to-end tests run at once.
+
 ## The simulator
 
 Seeds 0 to 11,999 passed on 9cfdea8b. The planted bugs were checked only for still matching the source.
 
 ## Leads that nobody has reproduced or refuted
 
-- One node's fast clock may expire its retained log early.
-- `export --local` through a gateway may read a removed or sealed node.
-- A retired log cursor sometimes gets `log_compacted` in place of `failed_precondition`.
-- A deploy did not wait, once, while the only upgraded node was down.
-- `curlew log` omits revocations, although the manual tells the operator to repeat the lost ones.
-- A gap's `seq` may not raise a client's read cursor. A quiet follower of `/v1/log?table=` may get no newer cursor.
-- A live query that fails with `overloaded` dropped its optimistic updates.
-- A browser's resend that the leader refuses, while the first copy is still delayed, can get `not_executed`.
+One node's fast clock was shown not to expire its log. These remain:
+
+- A retired log cursor sometimes gets `log_compacted` in place of `failed_precondition`. A quiet follower of `/v1/log?table=` may get no newer cursor.
+- A deploy did not wait, once, while the only upgraded node was down. A rollback was once refused as a repeated rename.
 - At a small, full size limit, four or more busy actions may starve the last one.
 - A gateway that restarts with another `--listen` forgets its stored epoch, and a node's gateway with a damaged epoch file stores none.
-- A `--from` that is given for diverged epochs also overrides the refusal for a damaged log. `recover` may wrongly refuse if a damaged log ends with an
-  older empty entry.
-- `log --data-dir` may print replaced entries before a gap, and then skip real ones.
-- An interrupted restore writes no `cluster-ID.time`, so that copy may take over the archive.
+- `recover` may wrongly refuse if a damaged log ends with an older empty entry.
+- A rolled-back voter that follows a paused, stale leader counts as confirmed. A loss would need five voters and two undetected rollbacks.
+- A leader that lost large incoming packets stalled writes for 27 s, once. `leader transfer` times out if its first URL is a removed node.
+- A time after the newest timeline's end may read an earlier timeline whose clock ran ahead.
+- A revoked listener may miss its last event while its room waits for a permit.
+- Retries of an `onOffline` that times out delayed other subjects' `onOffline` by 3 to 9 s.
+- Resubscribing just after a commit may briefly omit its optimistic update. TypeScript keeps a refused mutation's time of first send.
+- An endpoint answers 431 to a request with over 100 header fields.
 - The audit never sends `Curlew-Only-Attempt`, so it no longer checks `not_executed` for keyed HTTP calls.
