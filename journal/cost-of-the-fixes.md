@@ -122,3 +122,17 @@ The same four commands ran with 5aa3838 and c6e60389. No run had a violation or 
 | `transfer`, Zipf, thousand writes a second | 190, 229, 208 | 221, 203, 184 |
 | `hot-room`, delivery p99, ms | 541, 501, 177 | 176, 245, 343 |
 | `hot-room`, write p99, ms | 144, 85, 22 | 19, 21, 38 |
+
+`peak` and `failover` looked slower, so they ran again with d41d2ac2, on a host that took at most 16 s from a run. `peak` lasted 10 s, and `failover` 8 s with one kill.
+
+| | 5aa3838 | d41d2ac2 |
+|---|--:|--:|
+| `peak`, write p50, ms | 4.46, 4.46, 4.24 | 4.58, 4.46, 4.04 |
+| `peak`, write p99, ms | 8.2, 7.8, 7.6 | 8.1, 7.7, 7.2 |
+| `peak`, server cores | 8.8, 8.9, 8.3 | 9.0, 8.8, 7.9 |
+| `failover`, write p99, ms | 18.5, 17.6, 16.2 | 17.2, 16.9, 19.4 |
+| `failover`, longest write stall, ms | 12, 13, 16 | 16, 16, 11 |
+| `failover`, server cores | 8.9, 8.8, 8.3 | 9.1, 8.8, 8.6 |
+
+These pairs show no cost in latency, and up to 3% more CPU in `failover`. The busy host's runs of `transfer` and `hot-room` neither show nor rule out one. Not measured:
+gateways with a gateway credential, which now need a permit for each room, and actions.
