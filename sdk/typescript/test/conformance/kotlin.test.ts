@@ -110,7 +110,8 @@ test.runIf(HAS_KOTLIN)(
     const runRound = async (triggerPrefix: string, injectFault: () => unknown) => {
       await Promise.all([driver.waitForLine(triggerPrefix).then(injectFault), createJobs()]);
       await Promise.all([driver.waitForLine(`accepted ${jobCount}`), createJob()]);
-      expect(await countAccepted()).toBe(jobCount);
+      // A query need not see the write of another client at once.
+      await expect.poll(countAccepted, WAIT_OPTIONS).toBe(jobCount);
     };
 
     const leader = await dev.cluster.waitForLeader(3);
