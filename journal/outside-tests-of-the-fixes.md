@@ -63,7 +63,9 @@ assertion in `saved-subject.test.ts` was judged stricter than the old one.
 | Consensus and TLS | 2 | None. Both were errors of the manual. |
 
 These testers fixed 22 of their 26 finds themselves, and read most of the changed tests. **No tester has tried those repairs,** or the bounds on small buffers and the
-retries of the epoch file. Nobody has read the tests that these testers changed, or the replaced tests of `recover` and of damaged schemas.
+retries of the epoch file. A further reader checked the remaining changed tests, and found five weaker. Three were repaired: the Kotlin driver's count, which had read with a
+cursor and now reads without one, and two lost cases, of a sealed node's deleted segments and a gateway's deleted directory. The test of damaged schemas
+compares only two columns, and the TypeScript unit tests' timeout rose from 5 to 60 s.
 
 Tests of real processes failed when the host took half of the machine's CPU time. The simulator's tests, each with a thread for each core, now run at a lower
 priority, and at most eight end-to-end tests run at once.

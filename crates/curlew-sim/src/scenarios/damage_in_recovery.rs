@@ -203,3 +203,24 @@ fn a_lost_member_that_returns_damaged_keeps_every_intact_record() {
 fn a_sealed_node_whose_files_are_damaged_keeps_the_state_in_its_memory() {
     check_every_fault(Step::Readmission);
 }
+
+#[test]
+fn a_sealed_node_whose_segments_are_all_deleted_keeps_the_log_in_its_memory() {
+    run_from_empty(3, |world| {
+        commit_unshared_writes(world);
+        let disk = world.servers[HOLDER].disk.clone();
+        world.start_process(BEHIND);
+        recover_on(world, BEHIND);
+        world.start_process(HOLDER);
+        wait_until_sealed(world, HOLDER);
+        world.run_for(ms(1000));
+        let last_record = list_intact_records(&disk, "").pop_last();
+        for (name, _) in disk.get_file_sizes().iter().filter(|(name, _)| name.starts_with("wal-0")) {
+            disk.delete_file(name);
+        }
+        readmit_holder(world);
+        world.start_process(WIPED);
+        world.wait_until("every member is ready", |world| world.are_members_ready());
+        assert!(list_kept_cursors(&disk).iter().any(|kept| Some(kept.position.seq.0) == last_record));
+    });
+}

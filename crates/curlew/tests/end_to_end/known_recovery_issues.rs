@@ -79,6 +79,15 @@ fn a_replaced_gateway_does_not_serve_lost_members() {
 }
 
 #[test]
+fn a_gateway_whose_directory_is_deleted_before_a_recovery_does_not_serve_lost_members() {
+    assert!(!is_retired_epoch_served(|directory, stage| {
+        if stage == Stage::BeforeRecovery {
+            fs::remove_dir_all(directory).unwrap();
+        }
+    }));
+}
+
+#[test]
 fn a_gateway_that_cannot_store_a_recovery_does_not_serve_lost_members_after_a_restart() {
     let is_served = is_retired_epoch_served(|directory, stage| match stage {
         Stage::BeforeRecovery => replace_with_file(directory),

@@ -87,9 +87,13 @@ test.runIf(HAS_KOTLIN)(
     const createJob = () =>
       dispatcher.mutate("createJob", { id: jobCount++, zone: 1, address: "", feeCents: 1, ...position });
     const createJobs = () => Promise.all(createRange(0, JOBS_PER_ROUND).map(createJob));
-    const countAccepted = async () =>
-      (await admin.query<{ acceptedCount: number }[]>("exportDrivers", { fromId: "a", toId: "b" }))[0]
-        ?.acceptedCount;
+    // Only a query without a cursor must see the answered writes of other clients, so each has a new client.
+    const adminToken = await dev.mintToken("1h", "admin");
+    const countAccepted = async () => {
+      const reader = new CurlewClient({ urls: dev.urls, token: adminToken, timeoutMs: WAIT_OPTIONS.timeout });
+      const query = reader.query<{ acceptedCount: number }[]>("exportDrivers", { fromId: "a", toId: "b" });
+      return (await query.finally(() => reader.close()))[0]?.acceptedCount;
+    };
 
     const proxies = dev.urls.map((url) => new NodeProxy(url));
     for (const proxy of proxies) onTestFinished(() => proxy.close());
@@ -110,8 +114,7 @@ test.runIf(HAS_KOTLIN)(
     const runRound = async (triggerPrefix: string, injectFault: () => unknown) => {
       await Promise.all([driver.waitForLine(triggerPrefix).then(injectFault), createJobs()]);
       await Promise.all([driver.waitForLine(`accepted ${jobCount}`), createJob()]);
-      // A query need not see the write of another client at once.
-      await expect.poll(countAccepted, WAIT_OPTIONS).toBe(jobCount);
+      expect(await countAccepted()).toBe(jobCount);
     };
 
     const leader = await dev.cluster.waitForLeader(3);
