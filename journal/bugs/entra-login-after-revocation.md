@@ -3,7 +3,7 @@
 **Found by** an independent model tester of outside services, on 0.4.0. A token that was issued 3 s after "sign out everywhere" got `token_revoked`.
 
 **Cause.** Entra sets `iat` to 300 s before the time of issue. No page of Microsoft's was found that says so. Reports from 2015, 2018 and 2026 agree on it
-(psignoret/aad-sso-wordpress issue 34, openid/AppAuth-iOS issue 264, keycloakify/oidc-spa issue 162).
+(psignoret/aad-sso-wordpress#34, openid/AppAuth-iOS#264, keycloakify/oidc-spa#162).
 
 **Fix.** For Entra's two issuer hosts, the verifier adds `iat_ms` with the true time. Every check, 0.4.0's too, already prefers that claim. A token still waits for that time, so a revocation covers every token that was used.
 
