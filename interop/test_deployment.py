@@ -6,9 +6,12 @@ import re
 import shutil
 import subprocess
 import tarfile
+import threading
 from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import pytest
 import requests
@@ -177,16 +180,102 @@ def test_the_binary_that_cargo_installs_from_a_git_url_runs_the_demo(tmp_path: P
     assert_demo_runs(tmp_path / "bin/curlew", tmp_path)
 
 
+def render_upgrade(directory: Path, resources: dict[str, Any], *flags: str) -> subprocess.CompletedProcess[str]:
+    """Renders an upgrade against a mock API server that holds `resources`, by `KIND/NAME`."""
+    documents: dict[str, Any] = {
+        "/version": {"major": "1", "minor": "34", "gitVersion": "v1.34.0"},
+        "/api": {"versions": ["v1"]},
+        "/apis": {"groups": []},
+    }
+    kinds = {"v1": ["Pod", "Service"], "apps/v1": ["Deployment", "StatefulSet"], "policy/v1": ["PodDisruptionBudget"]}
+    for version, names in kinds.items():
+        group, path = version.rpartition("/")[0], "/api/v1" if version == "v1" else f"/apis/{version}"
+        if group:
+            documents["/apis"]["groups"].append(
+                {"name": group, "versions": [{"groupVersion": version, "version": "v1"}]}
+            )
+        listing = [{"name": f"{name.lower()}s", "kind": name, "namespaced": True} for name in names]
+        documents[path] = {"kind": "APIResourceList", "groupVersion": version, "resources": listing}
+        for item in (item for item in resources.values() if item["kind"] in names):
+            documents[f"{path}/namespaces/shop/{item['kind'].lower()}s/{item['metadata']['name']}"] = item
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            document = documents.get(urlsplit(self.path).path)
+            self.send_response(200 if document else 404)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps(document or {}).encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        cluster = {"name": "mock", "cluster": {"server": f"http://127.0.0.1:{server.server_port}"}}
+        context = {"name": "mock", "context": {"cluster": "mock"}}
+        config = directory / "kubeconfig"
+        config.write_text(json.dumps({"clusters": [cluster], "contexts": [context], "current-context": "mock"}))
+        flags += ("--namespace=shop", "--is-upgrade", "--dry-run=server", "--disable-openapi-validation")
+        command: list[str | Path] = ["helm", "template", "db", CHART, f"--kubeconfig={config}", *flags]
+        environment = os.environ | {"KUBECACHEDIR": str(directory / "cache")}
+        try:
+            return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+        finally:
+            server.shutdown()
+
+
+def create_release(pod_states: str) -> dict[str, Any]:
+    """Each letter is a node's pod: `r`eady, `u`nready, `p`ending without a status, `t`erminating or `m`issing."""
+    resources = render_chart(f"--set=nodes.count={len(pod_states)}")
+    for index, state in enumerate(pod_states):
+        pod: dict[str, Any] = {"apiVersion": "v1", "kind": "Pod", "metadata": {"name": f"db-{index}"}}
+        if state != "p":
+            readiness = {"type": "Ready", "status": str(state != "u")}
+            pod["status"] = {"conditions": [readiness, {"type": "PodScheduled", "status": "True"}]}
+        if state == "t":
+            pod["metadata"]["deletionTimestamp"] = "2027-01-01T00:00:00Z"
+        if state != "m":
+            resources[f"Pod/db-{index}"] = pod
+    return resources
+
+
 @needs_helm
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: an update ignores unready nodes")
-def test_an_update_of_the_chart_deletes_no_node_while_another_is_unready() -> None:
+@pytest.mark.parametrize(
+    ("pod_states", "unready_names"),
+    [("uurrr", "db-0, db-1"), ("urr", "db-0"), ("rpr", "db-1"), ("rtr", "db-1"), ("mrr", "db-0"), ("rurru", "db-1")],
+)
+def test_an_update_of_the_chart_deletes_no_node_while_another_is_unready(
+    tmp_path: Path, pod_states: str, unready_names: str
+) -> None:
+    resources, count_flag = create_release(pod_states), f"--set=nodes.count={len(pod_states)}"
+    result = render_upgrade(tmp_path, resources, count_flag, "--set=image.tag=next")
+    assert result.returncode != 0
+    assert f"not ready: {unready_names}." in result.stderr
+    # The chart of 0.4.0 stored no checksum.
+    del resources["StatefulSet/db"]["metadata"]["annotations"]
+    assert f"not ready: {unready_names}." in render_upgrade(tmp_path, resources, count_flag).stderr
+
+
+@needs_helm
+@pytest.mark.parametrize(
+    ("pod_states", "values"),
+    [
+        ("rrrrr", "image.tag=next"),
+        ("rrrru", "image.tag=repaired"),
+        ("uuuuu", "image.tag=repaired"),
+        ("uurrr", "gateways.count=9"),
+        ("uurrr", "image.tag=next,nodes.updateWhileUnready=true"),
+        ("rrr", "nodes.count=5"),
+        ("rrrur", "nodes.count=3"),
+    ],
+)
+def test_an_update_of_the_chart_proceeds_if_it_is_safe_or_forced(tmp_path: Path, pod_states: str, values: str) -> None:
+    result = render_upgrade(tmp_path, create_release(pod_states), f"--set={values}")
+    assert result.returncode == 0, result.stderr
+
+
+@needs_helm
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="known issue: a running update ignores unready nodes")
+def test_a_running_update_of_the_chart_waits_for_a_node_that_fails_meanwhile() -> None:
     """With the policy `Parallel`, the controller deletes a pod although pods with lower indexes are not ready."""
-    resources = render_chart("--is-upgrade")
-    spec = resources["StatefulSet/db"]["spec"]
-    hooks = [item["metadata"].get("annotations", {}).get("helm.sh/hook", "") for item in resources.values()]
-    if not (
-        spec.get("podManagementPolicy") != "Parallel"
-        or spec.get("updateStrategy", {}).get("type") == "OnDelete"
-        or any("pre-upgrade" in hook for hook in hooks)
-    ):
-        raise KnownIssueError("the StatefulSet has a parallel rolling update, and no pre-upgrade hook")
+    spec = render_chart("--is-upgrade")["StatefulSet/db"]["spec"]
+    if spec.get("podManagementPolicy") == "Parallel" and spec.get("updateStrategy", {}).get("type") != "OnDelete":
+        raise KnownIssueError("the StatefulSet has a parallel rolling update")

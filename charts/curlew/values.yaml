@@ -31,6 +31,9 @@ nodes:
   count: 5
   # DoNotSchedule keeps a node pending rather than crowd a zone or share a machine. Use ScheduleAnyway on a test cluster.
   whenUnsatisfiable: DoNotSchedule
+  # `helm upgrade` fails if it would restart a ready node while another is not ready. Turn this on for one upgrade that
+  # repairs the unready nodes. Calls fail while fewer than a majority of the nodes run.
+  updateWhileUnready: false
   resources:
     requests: { cpu: "4", memory: 16Gi }
     limits: { memory: 16Gi }

@@ -1,5 +1,7 @@
 {{- $name := include "curlew.name" . }}
 {{- $labels := include "curlew.labels" (list . "node") }}
+{{- $template := include "curlew.nodeTemplate" . }}
+{{- include "curlew.checkNodeUpdate" (list . (sha256sum $template)) }}
 apiVersion: v1
 kind: Service
 metadata:
@@ -19,6 +21,8 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- $labels | nindent 4 }}
+  annotations:
+    checksum/template: {{ sha256sum $template | quote }}
 spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ .Values.nodes.count }}
@@ -27,53 +31,7 @@ spec:
   minReadySeconds: 10
   selector:
     matchLabels: {{- $labels | nindent 6 }}
-  template:
-    metadata:
-      labels: {{- $labels | nindent 8 }}
-    spec:
-      {{- include "curlew.podFields" . | nindent 6 }}
-      terminationGracePeriodSeconds: 60
-      topologySpreadConstraints:
-        - topologyKey: {{ .Values.zoneTopologyKey }}
-          maxSkew: 1
-          whenUnsatisfiable: {{ .Values.nodes.whenUnsatisfiable }}
-          labelSelector:
-            matchLabels: {{- $labels | nindent 14 }}
-      {{- if eq .Values.nodes.whenUnsatisfiable "DoNotSchedule" }}
-      affinity:
-        podAntiAffinity:
-          requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
-              labelSelector:
-                matchLabels: {{- $labels | nindent 18 }}
-      {{- end }}
-      containers:
-        - name: node
-          {{- include "curlew.serverFields" . | nindent 10 }}
-          args:
-            - node
-            - --data-dir=/var/lib/curlew/data
-            - --peer-listen=0.0.0.0:{{ .Values.ports.peer }}
-            - --peers={{ include "curlew.formatNodes" (list . (printf "%%s=%%s:%d" (int .Values.ports.peer))) }}
-            {{- include "curlew.serverArgs" . | nindent 12 }}
-            {{- range .Values.nodes.extraArgs }}
-            - {{ quote . }}
-            {{- end }}
-          ports:
-            - { name: client, containerPort: {{ .Values.ports.client }} }
-            - { name: peer, containerPort: {{ .Values.ports.peer }} }
-          resources: {{ toJson .Values.nodes.resources }}
-          volumeMounts:
-            - { name: data, mountPath: /var/lib/curlew }
-            {{- include "curlew.secretMounts" . | nindent 12 }}
-            {{- range .Values.nodes.extraVolumeMounts }}
-            - {{ toJson . }}
-            {{- end }}
-      volumes:
-        {{- include "curlew.secretVolumes" (list . "secret" "tls.crt" "tls.key") | nindent 8 }}
-        {{- range .Values.nodes.extraVolumes }}
-        - {{ toJson . }}
-        {{- end }}
+  template: {{- $template | nindent 4 }}
   volumeClaimTemplates:
     - metadata:
         name: data
