@@ -17,7 +17,7 @@ import { formatTime } from "./format.js";
 const STORAGE_KEY = "curlew-unresolved-calls";
 /** The cluster keeps an outcome for at least 10 minutes. The margin covers a retry's time in transit. */
 const RETRY_WINDOW_MS = 9 * 60_000;
-/** The refusals that every copy of a request gets, unless a deploy separates them. */
+/** The refusals that every copy of a request gets, unless a deploy separates the copies. */
 const INVALID_CALL_CODES = [
   "malformed_request",
   "request_too_large",
@@ -31,6 +31,8 @@ const DOUBLE_CLICK_MS = 500;
 const pendingAnswers = new Map();
 /** Why the last attempt brought no outcome, by idempotency key. @type {Map<string, string>} */
 const attemptErrors = new Map();
+/** The calls that were refused as invalid, by `hashCall`. Running one again reuses its key. @type {Map<string, Call>} */
+const invalidCalls = new Map();
 /** @type {{call: Call, answer: Answer} | undefined} */
 let lastResolved;
 /** Whether a node has accepted the current token. */
@@ -93,7 +95,8 @@ async function sendAttempt(call, isRetry) {
   // Any other refusal describes one request, and an earlier one, even the browser's own copy, may still be on its way.
   const isInvalid = !isRetry && INVALID_CALL_CODES.includes(answer.error?.code ?? "");
   const isResolved = answer.seq !== undefined || isInvalid;
-  if (answer.seq === undefined && answer.error) answer.error.outcome = isInvalid ? "not_executed" : "unknown";
+  if (answer.seq === undefined && answer.error) answer.error.outcome = isInvalid ? "invalid" : "unknown";
+  if (isInvalid && answer.seq === undefined) invalidCalls.set(hashCall(call), call);
   if (isResolved) {
     removeUnresolvedCall(call);
     if (!call.isQuery || isRetry) lastResolved = { call, answer };
@@ -150,10 +153,20 @@ export function findUnresolvedCall(name, argsText) {
 /** Sends a new call, or resends an equal one whose outcome is unknown. @param {string} name @param {string} argsText @param {boolean} isQuery */
 export function startOrResendCall(name, argsText, isQuery) {
   const earlier = findUnresolvedCall(name, argsText);
-  if (earlier === undefined) return startNewCall(name, argsText, isQuery);
-  addUnresolvedCall(earlier);
-  showCalls();
-  return resendCall(earlier);
+  if (earlier !== undefined) {
+    addUnresolvedCall(earlier);
+    showCalls();
+    return resendCall(earlier);
+  }
+  const hash = hashCall({ name, argsText, subject: getClaims().sub });
+  const invalidCall = invalidCalls.get(hash);
+  invalidCalls.delete(hash);
+  if (invalidCall === undefined || findRetryObstacle(invalidCall))
+    return startNewCall(name, argsText, isQuery);
+  // A deploy may have made it valid, and a delayed copy may then have committed.
+  const call = { ...invalidCall, isQuery };
+  addUnresolvedCall(call);
+  return startAttempt(call, false);
 }
 
 /** Disables `control` during `action`, and afterwards for as long as a double click lasts. @param {{disabled: boolean}} control @param {() => unknown} action */
@@ -235,7 +248,7 @@ function showCalls() {
     const { call, answer } = lastResolved;
     const successText =
       call.name === "$retryTask"
-        ? `An attempt was scheduled at seq ${answer.seq}. Load the tasks again to see whether it failed.`
+        ? `An attempt was scheduled at seq ${answer.seq}.`
         : `It ${call.isQuery ? "ran" : "committed"} at seq ${answer.seq}.`;
     const text = answer.error?.message ?? successText;
     const item = createCallItem(call, createOutcomeBadge(answer), text);

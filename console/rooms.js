@@ -180,35 +180,41 @@ export async function showRooms(view, signal) {
   });
   const state = createElement("span", { id: "tail-state" });
   const body = createElement("tbody", { id: "events" });
-  let tail = new AbortController();
+  /** The tail whose events are shown, if it runs. @type {AbortController | undefined} */
+  let tail;
+  /** The tail whose state is shown. It replaces `tail` once the cluster accepts its addresses. @type {AbortController | undefined} */
+  let nextTail;
   /** @type {(() => HTMLElement)[]} */
   let unrendered = [];
 
   const startTail = async () => {
     const addresses = [...new Set(input.value.split("\n").filter((line) => line.trim() !== ""))];
     if (addresses.length === 0) throw new Error("Enter at least one room address.");
-    tail.abort();
     const current = new AbortController();
-    tail = current;
+    if (nextTail !== tail) nextTail?.abort();
+    nextTail = current;
     let hasOldEvents = true;
-    joinedList.replaceChildren();
     /** @type {string[]} */
     const leftRooms = [];
     let lastLiveMs = Date.now();
     /** @param {string} text */
-    const showNotLive = (text) =>
+    const showNotLive = (text) => {
+      if (nextTail !== current) return;
       state.replaceChildren(createBadge(text, "warning"), ` Not live since ${formatTime(lastLiveMs)}`);
+    };
     state.replaceChildren(createBadge("connecting", "warning"));
     let isJoined = false;
     let isBehind = false;
     await followRooms(addresses, AbortSignal.any([signal, current.signal]), (frame) => {
       isJoined = frame !== null && (isJoined || frame.joined !== undefined);
-      if (frame === null) return tail === current && showNotLive("reconnecting");
-      // The previous tail's events stay if the cluster refuses these addresses.
-      if (hasOldEvents && frame.joined) {
-        [hasOldEvents, unrendered] = [false, []];
+      // The previous tail and its events stay if the cluster refuses these addresses.
+      if (hasOldEvents && frame?.joined) {
+        tail?.abort();
+        [tail, hasOldEvents, unrendered] = [current, false, []];
         body.replaceChildren();
       }
+      if (frame === null) return showNotLive("reconnecting");
+      if (tail !== current) return;
       unrendered.push(...listRowBuilders(frame));
       unrendered.splice(0, unrendered.length - MAX_ROW_COUNT);
       if (frame.left) leftRooms.push(frame.left.room);
@@ -220,23 +226,29 @@ export async function showRooms(view, signal) {
       if (isBehind) return showNotLive("catching up");
       if (!isJoined) return;
       lastLiveMs = Date.now();
-      if (frame.events) return;
+      if (frame.events || nextTail !== current) return;
       state.replaceChildren(
         leftRooms.length === 0
           ? createBadge("live", "good")
           : createBadge(`not live in ${leftRooms.join(", ")}`, "warning"),
       );
     }).finally(() => {
-      if (tail !== current) return;
-      showNotLive("stopped");
-      joinedList.replaceChildren();
+      if (tail === current) {
+        tail = undefined;
+        joinedList.replaceChildren();
+      }
+      if (tail === undefined) showNotLive("stopped");
+      if (nextTail === current) nextTail = tail;
     });
   };
   const form = createForm(
     startTail,
     createField("Rooms", input),
     createSubmitButton("Listen"),
-    createButton("Stop", () => tail.abort()),
+    createButton("Stop", () => {
+      tail?.abort();
+      nextTail?.abort();
+    }),
     state,
   );
   view.append(

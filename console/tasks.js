@@ -16,6 +16,7 @@ import {
   setOptions,
 } from "./dom.js";
 import { formatTime } from "./format.js";
+import { addHealthListener } from "./health.js";
 import { runExclusively, startNewCall } from "./mutations.js";
 import { Pager } from "./pager.js";
 
@@ -25,6 +26,8 @@ import { Pager } from "./pager.js";
  */
 
 const PAGE_TASK_COUNT = 50;
+/** How long the list follows a task after Retry. */
+const RETRY_WATCH_MS = 60_000;
 const ANY_NAME = "any task";
 const HEADINGS = ["ID", "Name", "Next attempt", "Attempt", "Recurs", "Arguments", "Last error", ""];
 
@@ -61,6 +64,25 @@ function createCells(task, isPaused, runTaskMutation) {
   ];
 }
 
+/** @param {object} args @param {string | null} after @param {AbortSignal} signal */
+async function readTaskPage(args, after, signal) {
+  /** @type {Task[]} */
+  const tasks = [];
+  let next = after;
+  // The server bounds the tasks that one call reads, so its page can be empty though more follow.
+  do {
+    /** @type {{tasks: Task[], next: string | null}} */
+    const page = await callBuiltin(
+      "$listTasks",
+      { ...args, after: next, limit: PAGE_TASK_COUNT - tasks.length },
+      signal,
+    );
+    tasks.push(...page.tasks);
+    next = page.next;
+  } while (next !== null && tasks.length < PAGE_TASK_COUNT);
+  return { tasks, next };
+}
+
 /** @param {HTMLElement} view @param {AbortSignal} signal */
 export async function showTasks(view, signal) {
   const stateSelect = createSelect(["pending", "failed"]);
@@ -68,11 +90,35 @@ export async function showTasks(view, signal) {
   const prefixInput = createElement("input");
   const pager = new Pager(signal);
   const fieldset = createElement("fieldset", { className: "tasks" }, pager.element);
+  /** @type {{args: object, after: string | null, tasks: Task[]} | undefined} */
+  let shownPage;
+  /** The time of each task's last Retry, by id. @type {Map<string, number>} */
+  const retryTimesMs = new Map();
+  let isCheckingRetries = false;
+  /** Reloads the page only if a retried task has changed, because that moves its rows. */
+  const showRetryResults = async () => {
+    for (const [id, timeMs] of retryTimesMs)
+      if (Date.now() - timeMs > RETRY_WATCH_MS) retryTimesMs.delete(id);
+    if (shownPage === undefined || retryTimesMs.size === 0 || !fieldset.isConnected) return;
+    const describeRetried = (/** @type {{tasks: Task[]}} */ { tasks }) =>
+      JSON.stringify(tasks.filter(({ id }) => retryTimesMs.has(id)));
+    const page = await readTaskPage(shownPage.args, shownPage.after, signal);
+    if (describeRetried(page) !== describeRetried(shownPage))
+      await runExclusively(fieldset, () => pager.reloadPage());
+  };
+  addHealthListener(async ({ isLive }) => {
+    if (!isLive || isCheckingRetries) return;
+    isCheckingRetries = true;
+    // The next poll repeats a failed read, and the banner reports an outage.
+    await showRetryResults().catch(() => {});
+    isCheckingRetries = false;
+  }, signal);
   /** The rows move when the page reloads, so all buttons are disabled until then. @param {string} procedure @param {Task} task */
   const runTaskMutation = (procedure, { id, fingerprint }) =>
     runExclusively(fieldset, async () => {
       // Equal arguments can mean a later failure, so a click never resends. The task's state guards against a repeat.
       const { error, status } = await startNewCall(procedure, JSON.stringify({ id, fingerprint })).answer;
+      if (procedure === "$retryTask" && !error) retryTimesMs.set(id, Date.now());
       if (error?.outcome !== "unknown" || status === 409) await pager.reloadPage();
     });
   const loadTasks = () => {
@@ -81,20 +127,8 @@ export async function showTasks(view, signal) {
     const keyPrefix = prefixInput.value.replace(/^key:/, "") || null;
     const args = { state: stateSelect.value, name, keyPrefix, includeRecurring: true };
     return pager.showFirstPage(async (after) => {
-      /** @type {Task[]} */
-      const tasks = [];
-      let next = after;
-      // The server bounds the tasks that one call reads, so its page can be empty though more follow.
-      do {
-        /** @type {{tasks: Task[], next: string | null}} */
-        const page = await callBuiltin(
-          "$listTasks",
-          { ...args, after: next, limit: PAGE_TASK_COUNT - tasks.length },
-          signal,
-        );
-        tasks.push(...page.tasks);
-        next = page.next;
-      } while (next !== null && tasks.length < PAGE_TASK_COUNT);
+      const { tasks, next } = await readTaskPage(args, after, signal);
+      shownPage = { args, after, tasks };
       const { paused } = await fetchDescription(signal);
       const rows = tasks.map((task) => createCells(task, paused.includes(task.name), runTaskMutation));
       const filterText = name === null && keyPrefix === null ? "" : " match the filter";

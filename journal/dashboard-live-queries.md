@@ -11,7 +11,7 @@ found that one job at 0, 0 shrank the city to a dot for good, and that the page 
 | Question | Options | Choice |
 |---|---|---|
 | The feed | Events, or a query | `listBoardJobs` joins the driver's name and adds each zone's newest ended jobs. One function draws the page from one state. The join reads drivers' rows, so a busy driver's move runs the query again, though it sends nothing. |
-| Counts of ended jobs | `db.count`, or the drivers' counters | The counters. A count reads each row: 10 million jobs in 300 cities are 33,000 a city, past the limit of 32,000 rows. Jobs that expire unassigned are therefore not counted. |
+| Counts of ended jobs | `db.count`, or the drivers' counters | The counters. A count reads each row: 10 million jobs in 300 cities are 33,000 a city, past the limit of 32,000 rows. Jobs that expire unassigned were therefore not counted, until [each zone got a counter](bugs/console-and-example-pages.md). |
 | Cities | A table or an index, or a scan of `zones` | The scan, because the benchmark shares the schema. It runs again only when a zone changes, and fails past 32,000 zones. |
 | The first view | Fit everything, trim outliers, or fit the zones | The zones, which only an admin writes. Trimming would still move the map as jobs come and go. |
 | The map | A map library, or a canvas | The canvas. The demo bundles its pages without npm packages, and has no tiles. |

@@ -3,6 +3,7 @@
 import { mutation, query, t, task } from "@curlew/server";
 import { isLive, scheduleTimeout } from "./jobs";
 import { archive, seeds } from "./rooms";
+import { updateZoneSummary } from "./summaries";
 import { driverFields, drivers, jobFields, jobs, zoneFields, zones } from "./tables";
 
 const DEFAULT_DELETION_INTERVAL_MS = 100;
@@ -29,6 +30,7 @@ export const seedJobs = mutation({
     for (const row of rows) {
       ctx.db.insert(jobs, row);
       if (isLive(row)) scheduleTimeout(ctx, row);
+      updateZoneSummary(ctx, row);
     }
     ctx.emit(seeds, null, "seeded", rows.length);
   },

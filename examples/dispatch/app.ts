@@ -20,5 +20,6 @@ export { getDriver, updateLocation } from "./drivers";
 export { acceptJob, completeJob, createJob, expireJob, getJob, listDriverJobs, listOpenJobs } from "./jobs";
 export * from "./presence";
 export { archive, driver, seeds, zone, zoneList } from "./rooms";
+export { countUnassignedExpiredJobs, zoneSummaries } from "./summaries";
 export { drivers, jobs, zones } from "./tables";
 export { trackJob } from "./tracking";

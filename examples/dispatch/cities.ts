@@ -1,10 +1,8 @@
 // The live queries of the dashboard: the cities, one city's zones, and those zones' jobs.
 
 import { query, t } from "@curlew/server";
+import { zoneSummaries } from "./summaries";
 import { drivers, jobs, zones } from "./tables";
-
-/** The number of completed jobs, and of expired jobs, that the board shows for each zone. */
-const ENDED_JOB_LIMIT = 3;
 
 /** The cities in order of id. No table holds them, so each has the name of its first zone. */
 export const listCities = query({
@@ -24,7 +22,7 @@ export const listCityZones = query({
   handler: (ctx, { city }) => ctx.db.scan(zones, {}).filter((zone) => zone.city === city),
 });
 
-/** The open, assigned and newest ended jobs of the given zones, each with its driver's name. */
+/** The open, assigned and last ended jobs of the given zones, each with its driver's name. */
 export const listBoardJobs = query({
   args: { zones: t.array(t.int()) },
   access: ["dispatcher"],
@@ -33,8 +31,7 @@ export const listBoardJobs = query({
     const rows = args.zones.flatMap((zone) => [
       ...ctx.db.scan(jobs, { index, prefix: [zone, "open"] }),
       ...ctx.db.scan(jobs, { index, prefix: [zone, "assigned"] }),
-      ...ctx.db.scan(jobs, { index, prefix: [zone, "completed"], order: "desc", limit: ENDED_JOB_LIMIT }),
-      ...ctx.db.scan(jobs, { index, prefix: [zone, "expired"], order: "desc", limit: ENDED_JOB_LIMIT }),
+      ...(ctx.db.get(zoneSummaries, zone)?.endedJobs ?? []).flatMap(({ id }) => ctx.db.get(jobs, id) ?? []),
     ]);
     return rows.map(({ id, state, address, lat, lng, driverId, updatedAtMs }) => {
       const driverName = driverId === null ? null : (ctx.db.get(drivers, driverId)?.name ?? driverId);

@@ -4,6 +4,7 @@ import type { MutationContext, Row, TaskContext } from "@curlew/server";
 import { AppError, mutation, query, t, task } from "@curlew/server";
 import { checkCoordinates, requireDriver } from "./drivers";
 import { driver, zone } from "./rooms";
+import { updateZoneSummary } from "./summaries";
 import { drivers, jobs, zones } from "./tables";
 
 type Job = Row<typeof jobs>;
@@ -55,6 +56,7 @@ function changeState(
     revision: job.revision + 1,
     updatedAtMs,
   });
+  updateZoneSummary(ctx, changed);
   const change = describeChange(changed);
   ctx.emit(zone, job.zone, state, change);
   if (driverId !== null) {

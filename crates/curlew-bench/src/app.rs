@@ -44,10 +44,14 @@ pub(crate) const TABLE_ACCESS_EDITS: &[SourceEdit] = &[
 /// The workload has no presence, whose records its checker does not know. `scripts/measure_integrations.py` measures it.
 const PRESENCE_REMOVAL: SourceEdit = ("app.ts", "export * from \"./presence\";\n", "");
 
-/// Returns the name and the text of each of [`SOURCES`], without presence and after `edits`.
+/// The workload writes no zone summaries, which only the dashboard reads.
+const SUMMARY_REMOVALS: [SourceEdit; 2] =
+    [("jobs.ts", "updateZoneSummary(ctx, changed);", ""), ("admin.ts", "updateZoneSummary(ctx, row);", "")];
+
+/// Returns the name and the text of each of [`SOURCES`], without presence and zone summaries, and after `edits`.
 pub(crate) fn edit_sources(edits: &[SourceEdit]) -> Vec<(&'static str, String)> {
     let mut files = Vec::from_iter(SOURCES.iter().map(|&(name, text)| (name, text.to_owned())));
-    for &(name, search, replacement) in edits.iter().chain([&PRESENCE_REMOVAL]) {
+    for &(name, search, replacement) in edits.iter().chain([&PRESENCE_REMOVAL]).chain(&SUMMARY_REMOVALS) {
         let file = files.iter_mut().find(|(other, text)| *other == name && text.contains(search));
         let (_, text) = file.unwrap_or_else(|| panic!("{name} lacks the text {search:?}"));
         *text = text.replacen(search, replacement, 1);

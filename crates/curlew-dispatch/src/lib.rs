@@ -32,6 +32,7 @@ pub const SOURCES: &[(&str, &str)] = embed_sources!(
     "jobs.ts",
     "presence.ts",
     "rooms.ts",
+    "summaries.ts",
     "tables.ts",
     "tracking.ts"
 );

@@ -25,6 +25,18 @@ const warningText = warning.querySelector("span") as HTMLElement;
 const stalenessMessage = document.querySelector("#staleness") as HTMLElement;
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
+type BookingRequest = Pick<BookingsRow, "roomCode" | "startMs" | "endMs">;
+
+/** The client resends an unconfirmed booking by itself. This copy only lets the next page of this tab show it. */
+const UNCONFIRMED_KEY = `unconfirmed-booking:${subject}`;
+const unconfirmedBooking: BookingRequest | null = JSON.parse(
+  sessionStorage.getItem(UNCONFIRMED_KEY) ?? "null",
+);
+if (unconfirmedBooking !== null) {
+  const { roomCode, startMs, endMs } = unconfirmedBooking;
+  notice.textContent = `Your booking of ${roomCode} for ${formatInterval(startMs, endMs)} is not confirmed yet.`;
+}
+
 /** Only `curlew dev` has this endpoint. In production, your login service issues the token. */
 async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
   const url = `/config.json?${new URLSearchParams({ subject, role: "staff" })}`;
@@ -63,6 +75,7 @@ const client = new CurlewClient({
   persistence: {
     store: await openStore(),
     onRestoredMutation({ name, result, error }) {
+      if (name === "bookRoom") sessionStorage.removeItem(UNCONFIRMED_KEY);
       if (error) showFailure(error);
       else if (name === "bookRoom") showSuccess(describeBooking(result as BookingsRow));
       else showSuccess("Your change from before the reload was saved.");
@@ -113,11 +126,7 @@ function formatInterval(startMs: number, endMs: number): string {
   return isValid ? timeFormat.formatRange(startMs, endMs) : "An invalid time";
 }
 
-function describeBooking({
-  roomCode,
-  startMs,
-  endMs,
-}: Pick<BookingsRow, "roomCode" | "startMs" | "endMs">): string {
+function describeBooking({ roomCode, startMs, endMs }: BookingRequest): string {
   return `You booked ${roomCode} for ${formatInterval(startMs, endMs)}.`;
 }
 
@@ -222,12 +231,14 @@ const meetingRooms = new LiveQuery(client, listMeetingRooms());
 monitor.watchList(meetingRooms, () => {
   const { status, result: rows } = meetingRooms.getSnapshot();
   if (status !== "live") return;
+  const isFirstLoad = roomSelect.options.length === 0;
+  const selectedCode = isFirstLoad ? unconfirmedBooking?.roomCode : selection.roomCode;
   const options = rows.map(({ code, name, seats, hasScreen }) => {
     const label = `${code}: ${name} (${seats} seats${hasScreen ? ", screen" : ""})`;
-    return new Option(label, code, false, code === selection.roomCode);
+    return new Option(label, code, false, code === selectedCode);
   });
   // Only the first load may choose a meeting room for the user.
-  if (roomSelect.options.length > 0 && !options.some((option) => option.selected)) {
+  if (!isFirstLoad && !options.some((option) => option.selected)) {
     if (selection.roomCode !== "") showWarning(`The meeting room ${selection.roomCode} was removed.`);
     options.unshift(new Option("Choose a meeting room", "", false, true));
   }
@@ -249,9 +260,11 @@ form.onsubmit = async (event) => {
     endMs: startMs + Number(fields.get("minutes")) * 60_000,
   };
   fieldset.disabled = true;
+  sessionStorage.setItem(UNCONFIRMED_KEY, JSON.stringify(request, ["roomCode", "startMs", "endMs"]));
   // The title is required, so the form cannot be sent again by accident once it is empty.
   if (await reportOutcome(client.mutate(bookRoom(request)), describeBooking(request)))
     (form.elements.namedItem("title") as HTMLInputElement).value = "";
+  sessionStorage.removeItem(UNCONFIRMED_KEY);
   fieldset.disabled = false;
 };
 

@@ -1,4 +1,4 @@
-// One city's zones, drivers and jobs, from three live queries.
+// One city's zones, drivers and jobs, from four live queries.
 
 import { type CurlewClient, LiveQuery, type StalenessMonitor } from "@curlew/client";
 import type { Driver, Job, Zone } from "./model.ts";
@@ -8,6 +8,7 @@ export interface Board {
   zones: readonly Zone[];
   drivers: readonly Driver[];
   jobs: readonly Job[];
+  unassignedExpiredCount: number;
   seq: number;
 }
 
@@ -29,16 +30,26 @@ export function watchBoard(
     const args = { zones: zones.map(({ id }) => id) };
     const driverQuery = new LiveQuery<Driver[]>(client, { name: "listZoneDrivers", args });
     const jobQuery = new LiveQuery<Job[]>(client, { name: "listBoardJobs", args });
+    const expiredQuery = new LiveQuery<number>(client, { name: "countUnassignedExpiredJobs", args });
     const reportBoard = () => {
       const [drivers, jobs] = [driverQuery.getSnapshot(), jobQuery.getSnapshot()];
+      const expired = expiredQuery.getSnapshot();
       // Only live results are of one state. Otherwise the page keeps the last board, which the monitor marks as stale.
-      if (drivers.status !== "live" || jobs.status !== "live") return;
-      const seq = Math.max(drivers.seq, jobs.seq);
-      onBoard({ zones, drivers: drivers.committedResult ?? [], jobs: jobs.committedResult ?? [], seq });
+      if (drivers.status !== "live" || jobs.status !== "live" || expired.status !== "live") return;
+      const seq = Math.max(drivers.seq, jobs.seq, expired.seq);
+      onBoard({
+        zones,
+        drivers: drivers.committedResult ?? [],
+        jobs: jobs.committedResult ?? [],
+        unassignedExpiredCount: expired.committedResult ?? 0,
+        seq,
+      });
     };
     unwatchZones();
     watchedZones = zones;
-    unsubscribeFunctions = [driverQuery, jobQuery].map((query) => monitor.watchList(query, reportBoard));
+    unsubscribeFunctions = [driverQuery, jobQuery, expiredQuery].map((query) =>
+      monitor.watchList(query, reportBoard),
+    );
     reportBoard();
   };
 

@@ -3,7 +3,7 @@
 import { type CurlewClient, LiveQuery, type StalenessMonitor } from "@curlew/client";
 import { type Board, watchBoard } from "./board.ts";
 import { connectClient, monitorConnection } from "./connection.ts";
-import { getElement, getIntegerParameter } from "./dom.ts";
+import { getElement, getIntegerParameter, setText } from "./dom.ts";
 import { MapView } from "./map.ts";
 import type { City, Job } from "./model.ts";
 import { OnlineDrivers } from "./online.ts";
@@ -81,6 +81,11 @@ class Dashboard {
     showCounts(board, onlineIds?.size);
     const feedJobs = jobs.filter(({ driverId }) => driverId !== null).sort(compareFeedJobs);
     this.feed.showJobs(feedJobs.slice(0, MAX_FEED_LENGTH));
+    const omittedCount = feedJobs.length - MAX_FEED_LENGTH;
+    setText(
+      "feed-remainder",
+      omittedCount > 0 ? `${omittedCount.toLocaleString()} more are not listed.` : "",
+    );
     this.selection.showJobs(jobs.filter(({ id }) => id === this.selectedJobId));
   }
 }

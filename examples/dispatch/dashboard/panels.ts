@@ -18,13 +18,13 @@ export function showCities(cities: readonly City[], selectedCity: number | undef
 /** Shows dashes if `board` has not loaded. */
 export function showCounts(board: Board | undefined, onlineCount: number | undefined): void {
   const countJobs = (state: JobState) => board?.jobs.filter((job) => job.state === state).length;
-  const sumField = (field: "completedCount" | "expiredCount") =>
-    board?.drivers.reduce((sum, driver) => sum + driver[field], 0);
+  const sumField = (field: "completedCount" | "expiredCount", initialCount = 0) =>
+    board?.drivers.reduce((sum, driver) => sum + driver[field], initialCount);
   const counts = {
     "open-count": countJobs("open"),
     "assigned-count": countJobs("assigned"),
     "completed-count": sumField("completedCount"),
-    "expired-count": sumField("expiredCount"),
+    "expired-count": sumField("expiredCount", board?.unassignedExpiredCount),
     "courier-count": board?.drivers.length,
     "online-count": board && onlineCount,
     seq: board?.seq,
@@ -50,15 +50,38 @@ function createJobItem(job: Job): HTMLElement {
   return item;
 }
 
+function createBlankItem(replacedItem: HTMLElement): HTMLElement {
+  const item = createElement("li", "");
+  item.style.height = `${replacedItem.getBoundingClientRect().height}px`;
+  return item;
+}
+
 /** A list of jobs, each a link to its tracking page. */
 export class JobList {
   /** A live query keeps an unchanged row's identity, so such a row keeps its element and the keyboard's focus. */
   private items = new Map<Job, HTMLElement>();
 
-  constructor(private readonly element: HTMLElement) {}
+  private jobs: readonly Job[] = [];
 
+  constructor(private readonly element: HTMLElement) {
+    element.onpointerleave = () => this.showJobs(this.jobs);
+  }
+
+  /** The job under the pointer keeps its index, so that a click opens it. Its row is blank once `jobs` lacks it. */
   showJobs(jobs: readonly Job[]): void {
-    const items = new Map(jobs.map((job) => [job, this.items.get(job) ?? createJobItem(job)]));
+    this.jobs = jobs;
+    const entries = jobs.map((job): [Job, HTMLElement] => [job, this.items.get(job) ?? createJobItem(job)]);
+    const previousEntries = Array.from(this.items);
+    const hoveredIndex = previousEntries.findIndex(([, item]) => item.matches(":hover"));
+    const hoveredEntry = previousEntries[hoveredIndex];
+    if (hoveredEntry !== undefined) {
+      const [hoveredJob] = hoveredEntry;
+      const index = jobs.findIndex(({ id }) => id === hoveredJob.id);
+      const [entry] = index === -1 ? [] : entries.splice(index, 1);
+      // The copy gives the job a new element if it returns.
+      entries.splice(hoveredIndex, 0, entry ?? [{ ...hoveredJob }, createBlankItem(hoveredEntry[1])]);
+    }
+    const items = new Map(entries);
     for (const [job, item] of this.items) if (!items.has(job)) item.remove();
     let nextItem = this.element.firstElementChild;
     for (const item of items.values()) {

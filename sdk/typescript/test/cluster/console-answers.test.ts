@@ -5,7 +5,6 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { expectKnownIssue } from "../known-issue.ts";
 import { dropNextResponse, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import {
   createRange,
@@ -337,6 +336,8 @@ test("a tail lists the exact rooms that it joined, and warns of likely mistakes"
   await page.getByLabel("Rooms").fill("lobby, chat:a");
   await page.getByRole("button", { name: "Listen" }).click();
   await pollTexts(page, "#notice").toEqual([expect.stringContaining("lobby, chat")]);
+  await pollTexts(page, "#joined-rooms li").toHaveLength(6);
+  await page.getByRole("button", { name: "Stop" }).click();
   await pollTexts(page, "#joined-rooms li").toEqual([]);
 });
 
@@ -575,7 +576,7 @@ test("a refusal is unknown if a delayed copy of the request can still commit", a
   expect(await callProcedure("countNotes")).toBe("1");
 });
 
-test("known issue: a deploy does not let a delayed copy of a not_executed call commit", async () => {
+test("an invalid call commits once if a deploy makes it and its delayed copy valid", async () => {
   const { page, deployApp, callProcedure } = await openView(
     "Procedures",
     1,
@@ -584,16 +585,21 @@ test("known issue: a deploy does not let a delayed copy of a not_executed call c
   const pendingRequest = page.waitForRequest("**/v1/call/add");
   await runProcedure(page, "add", '{"text": "new"}');
   await pollTexts(page, "#result").toEqual([expect.stringContaining("invalid_arguments")]);
-  const outcome = await page.locator("#result .badge").innerText();
+  expect(await page.locator("#result .badge").innerText()).toBe("invalid");
+  await runProcedure(page, "add", '{ "text": "new" }');
+  await expect.poll(() => page.getByRole("button", { name: /^Run / }).isEnabled(), WAIT_OPTIONS).toBe(true);
+  await pollTexts(page, "#calls .badge").toEqual(["invalid"]);
   const source =
     "export const add = mutation({ args: { text: t.nullable(t.string()) }, handler: (ctx, args) => ctx.db.insert(notes, args).id });";
   await deployApp(await writeApplication(1, source));
   await page.request.fetch(await pendingRequest);
-  const noteCount = await callProcedure("countNotes");
-  expectKnownIssue(() => expect([outcome, noteCount]).not.toEqual(["not_executed", "1"]));
+  expect(await callProcedure("countNotes")).toBe("1");
+  await runProcedure(page, "add", '{"text": "new"}');
+  await pollTexts(page, "#result .badge").toEqual(["ok"]);
+  expect(await callProcedure("countNotes")).toBe("1");
 });
 
-test("known issue: the list of failed tasks shows the failure of a retried task", async () => {
+test("the list of failed tasks shows the failure of a retried task", async () => {
   const { page, callProcedure } = await openView("Tasks");
   const countFailures = async () =>
     JSON.parse(await callProcedure("$listTasks", { state: "failed" })).tasks.length;
@@ -606,17 +612,18 @@ test("known issue: the list of failed tasks shows the failure of a retried task"
   await page.getByText("No failed tasks.").waitFor();
   await callProcedure("$resume", { name: "fail" });
   await expect.poll(countFailures, WAIT_OPTIONS).toBe(1);
-  for (const _ of createRange(0, 2)) await page.waitForResponse("**/v1/status");
-  const rowCount = await page.locator("tbody tr").count();
-  expectKnownIssue(() => expect(rowCount).toBe(1));
+  await pollTexts(page, "tbody tr").toEqual([expect.stringContaining("failed at")]);
 });
 
-test("known issue: a refused address leaves the previous tail running", async () => {
-  const { page } = await openView("Rooms");
+test("a refused address leaves the previous tail running", async () => {
+  const { page, callProcedure } = await openView("Rooms");
   await tailRooms(page, ["chat:a"]);
   await page.getByLabel("Rooms").fill("chat:a\nlobbby");
   await page.getByRole("button", { name: "Listen" }).click();
   await pollTexts(page, "#notice").toEqual([expect.stringContaining("lobbby")]);
-  const state = await page.locator("#tail-state").innerText();
-  expectKnownIssue(() => expect(state).toBe("live"));
+  await callProcedure("say", { key: "a", value: 1 });
+  await pollTexts(page, "#events tr").toHaveLength(1);
+  await pollTexts(page, "#tail-state, #joined-rooms li").toEqual(["live", 'Joined "chat:a"']);
+  await page.getByRole("button", { name: "Stop" }).click();
+  await pollTexts(page, "#tail-state").toEqual([expect.stringContaining("stopped")]);
 });

@@ -6,7 +6,6 @@ import { expect, onTestFinished, test, vi } from "vitest";
 import { jsonCodec } from "../../src/codec.ts";
 import { FrameAssembler } from "../../src/frame-assembler.ts";
 import type { ServerFrame } from "../../src/protocol.ts";
-import { expectKnownIssue } from "../known-issue.ts";
 import { launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { LocalCluster, runCurlew, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 
@@ -440,12 +439,12 @@ async function openEmptyCity() {
   await callProcedure("seedDrivers", { rows: [{ ...driver, id: "ann", zone: JOB.zone, expiredCount: 0 }] });
   await page.getByLabel("City").selectOption({ label: EMPTY_ZONE.name });
   await pollTexts(page, "#courier-count").toEqual(["1"]);
-  const seedJob = (idOffset: number, state: string) => {
+  const seedJob = (idOffset: number, state: string, jobCount = 1) => {
     const [id, nowMs] = [JOB.id + idOffset, Date.now()];
     const times = { createdAtMs: nowMs, updatedAtMs: nowMs, deadlineMs: nowMs + 86_400_000 + 3_600_000 };
-    return callProcedure("seedJobs", {
-      rows: [{ ...JOB, ...times, id, state, driverId: "ann", revision: 1, note: "" }],
-    });
+    const row = { ...JOB, ...times, state, driverId: "ann", revision: 1, note: "" };
+    const rows = Array.from({ length: jobCount }, (_, index) => ({ ...row, id: id + index }));
+    return callProcedure("seedJobs", { rows });
   };
   return { page, url, callProcedure, seedJob };
 }
@@ -457,7 +456,7 @@ test("the tracking page gives the date of a deadline on another day", async () =
   await pollTexts(page, "#detail").toEqual([expect.stringMatching(/^Due by .*\d{4}/)]);
 });
 
-test("known issue: a job that expired without a courier counts as missed", async () => {
+test("a job that expired without a courier counts as missed", async () => {
   const { page, callProcedure, seedJob } = await openEmptyCity();
   await callProcedure("createJob", { ...JOB, timeoutMs: 1 });
   await expect
@@ -465,25 +464,45 @@ test("known issue: a job that expired without a courier counts as missed", async
     .toMatchObject({ state: "expired" });
   await seedJob(1, "assigned");
   await pollTexts(page, "#assigned-count").toEqual(["1"]);
-  const text = await page.locator("#expired-count").innerText();
-  expectKnownIssue(() => expect(text).toBe("1"));
+  expect(await page.locator("#expired-count").innerText()).toBe("1");
 });
 
-test("known issue: the assignment under the pointer stays there", async () => {
+test("the assignment under the pointer stays there", async () => {
   const { page, seedJob } = await openEmptyCity();
   await seedJob(0, "assigned");
   await page.locator("#feed li").hover();
   await seedJob(1, "assigned");
   await pollTexts(page, "#assigned-count").toEqual(["2"]);
-  const jobId = await page.locator("#feed li").first().getAttribute("data-job-id");
-  expectKnownIssue(() => expect(jobId).toBe(String(JOB.id)));
+  expect(await page.locator("#feed li:hover").getAttribute("data-job-id")).toBe(String(JOB.id));
+  await page.locator("#assigned-count").hover();
+  await expect
+    .poll(() => page.locator("#feed li").first().getAttribute("data-job-id"), WAIT_OPTIONS)
+    .toBe(String(JOB.id + 1));
 });
 
-test("known issue: the job that was completed last is listed, whatever its id", async () => {
+test("no other job takes the position of one that leaves the board under the pointer", async () => {
   const { page, seedJob } = await openEmptyCity();
-  for (const idOffset of [1, 2, 3, 0]) await seedJob(idOffset, "completed");
-  await seedJob(4, "assigned");
+  await seedJob(0, "completed");
+  await page.locator("#feed li").hover();
+  for (let idOffset = 1; idOffset <= 6; idOffset++) await seedJob(idOffset, "completed");
+  await seedJob(7, "assigned");
+  await pollTexts(page, "#assigned-count").toEqual(["1"]);
+  expect(await page.locator("#feed li:hover").innerText()).toBe("");
+  await page.locator("#assigned-count").hover();
+  await pollTexts(page, "#feed li").toHaveLength(7);
+});
+
+test("the list of assignments says how many it omits", async () => {
+  const { page, seedJob } = await openEmptyCity();
+  await seedJob(0, "assigned", 203);
+  await pollTexts(page, "#feed-remainder").toEqual(["3 more are not listed."]);
+});
+
+test("the job that was completed last is listed, whatever its id", async () => {
+  const { page, seedJob } = await openEmptyCity();
+  for (const idOffset of [1, 2, 3, 4, 5, 6, 0]) await seedJob(idOffset, "completed");
+  await seedJob(7, "assigned");
   await pollTexts(page, "#assigned-count").toEqual(["1"]);
   const jobId = await page.locator("#feed .completed").first().getAttribute("data-job-id");
-  expectKnownIssue(() => expect(jobId).toBe(String(JOB.id)));
+  expect(jobId).toBe(String(JOB.id));
 });

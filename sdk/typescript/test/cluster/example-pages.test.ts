@@ -2,7 +2,6 @@
 
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
-import { expectKnownIssue } from "../known-issue.ts";
 import { doubleClick, launchBrowser, pollTexts, saveScreenshot } from "./browser.ts";
 import { LocalCluster, TEST_TIMEOUT_MS, WAIT_OPTIONS } from "./local-cluster.ts";
 import { Shell } from "./shell.ts";
@@ -283,12 +282,15 @@ test("the booking page names a failure of the browser's storage", async () => {
   await pollTexts(page, "#staleness").toEqual([expect.stringContaining("the profile is damaged")]);
 });
 
-test("known issue: a reload shows the meeting room of an unconfirmed booking", async () => {
+test("a reload shows an unconfirmed booking and its meeting room until it commits", async () => {
   const page = await (await startBookingExample()).openPage("ann");
   let droppedCount = 0;
+  let isDropping = true;
   await page.routeWebSocket(/\/v1\/ws$/, (socket) => {
     const server = socket.connectToServer();
-    socket.onMessage((message) => (message.includes("bookRoom") ? droppedCount++ : server.send(message)));
+    socket.onMessage((message) =>
+      isDropping && message.includes("bookRoom") ? droppedCount++ : server.send(message),
+    );
   });
   await page.reload();
   await page.getByLabel("Meeting room").selectOption("B1");
@@ -296,8 +298,14 @@ test("known issue: a reload shows the meeting room of an unconfirmed booking", a
   await expect.poll(() => droppedCount, WAIT_OPTIONS).toBeGreaterThan(0);
   await page.reload();
   await expect.poll(() => page.locator("option").count(), WAIT_OPTIONS).toBe(4);
-  const roomCode = await page.getByLabel("Meeting room").inputValue();
-  expectKnownIssue(() => expect(roomCode).toBe("B1"));
+  expect(await page.getByLabel("Meeting room").inputValue()).toBe("B1");
+  expect(await page.locator("#notice").innerText()).toMatch(/B1 .* is not confirmed yet/);
+  isDropping = false;
+  await page.reload();
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("You booked B1")]);
+  await page.reload();
+  await expect.poll(() => page.locator("option").count(), WAIT_OPTIONS).toBe(4);
+  expect(await page.locator("#notice").innerText()).toBe("");
 });
 
 test("a row's control keeps the focus while another user adds a row", async () => {
