@@ -98,9 +98,13 @@ export const expire = task({
   },
 });
 
+// A slow run is repeated on a worker, so the node's log has this line twice.
+const logRun = (everyMs: number, dueMs: number) => console.log(`recurring task run ${everyMs} ${dueMs}`);
+
 export const tick = task({
   args: { everyMs: t.int() },
   handler(ctx, args) {
+    logRun(args.everyMs, ctx.task.dueMs);
     commitOperation(ctx, "tick", { ...args, dueMs: ctx.task.dueMs }, () => undefined);
   },
 });
@@ -109,6 +113,7 @@ export const cronTick = task({
   cron: "*/2 * * * * *",
   timeZone: "Asia/Kathmandu",
   handler(ctx) {
+    logRun(2000, ctx.task.dueMs);
     commitOperation(ctx, "cronTick", { everyMs: 2000, dueMs: ctx.task.dueMs }, () => undefined);
   },
 });

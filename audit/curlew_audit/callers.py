@@ -58,7 +58,7 @@ async def settle_operation(client: Client, operation: Operation) -> Attempt:
 
 
 async def run_http_caller(client: Client) -> None:
-    """Mixes keyed mutations, replays of old keys, single attempts without a key, and both kinds of read."""
+    """Mixes keyed mutations, replays of old keys, single attempts, and both kinds of read."""
     generator = client.generator
     settled: deque[Attempt] = deque()
     for index in itertools.count():
@@ -67,7 +67,13 @@ async def run_http_caller(client: Client) -> None:
             settled.popleft()
         choice = generator.random()
         if choice < 0.3:
-            attempt = await client.call_procedure(generator.choice(client.cluster.endpoints), *operation, timeout_s=12)
+            endpoint, key = (
+                generator.choice(client.cluster.endpoints),
+                generator.choice([None, operation[1]["operationId"]]),
+            )
+            attempt = await client.call_procedure(
+                endpoint, *operation, key=key, is_only_attempt=key is not None, timeout_s=12
+            )
         elif choice < 0.4 and settled:
             old = generator.choice(settled)
             attempt = await settle_operation(client, (old.procedure, old.args))

@@ -77,6 +77,7 @@ class Client:
         args: JsonObject,
         *,
         key: str | None = None,
+        is_only_attempt: bool = False,
         after: JsonObject | None = None,
         timeout_s: float = IDLE_TIMEOUT_S,
         is_recorded: bool = True,
@@ -87,6 +88,9 @@ class Client:
         if key is not None:
             headers["Idempotency-Key"] = key
             attempt.has_idempotency_key = True
+        if is_only_attempt:
+            headers["Curlew-Only-Attempt"] = "true"
+            attempt.is_only_attempt = True
         if after is not None:
             headers["Curlew-After"] = after["cursor"]
             attempt.after_seq, attempt.after_cursor = after["seq"], after["cursor"]

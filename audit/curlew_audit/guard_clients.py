@@ -34,9 +34,13 @@ async def settle_call(client: Client, operation: Operation, key: str, endpoints:
         await asyncio.sleep(BACKOFF_S)
 
 
-async def call_guarded_procedure(client: Client, operation: Operation, key: str | None = None) -> Attempt:
+async def call_guarded_procedure(
+    client: Client, operation: Operation, key: str | None = None, is_only_attempt: bool = False
+) -> Attempt:
     endpoint = client.generator.choice(client.cluster.endpoints)
-    attempt = await client.call_procedure(endpoint, *operation, key=key, timeout_s=1, is_recorded=False)
+    attempt = await client.call_procedure(
+        endpoint, *operation, key=key, is_only_attempt=is_only_attempt, timeout_s=1, is_recorded=False
+    )
     client.cluster.history.guard_attempts.append(attempt)
     return attempt
 
@@ -150,10 +154,10 @@ async def run_retries(revoker: Client) -> None:
 
 
 async def run_refused_caller(client: Client) -> None:
-    """Makes only calls that must be refused, with and without a key."""
+    """Makes only calls that must be refused: without a key, with one, and as its only attempt."""
     for index in itertools.count():
-        key = f"key{index}" if index % 2 else None
-        await call_guarded_procedure(client, client.generator.choice(REFUSED_OPERATIONS), key)
+        key = f"key{index}" if index % 3 else None
+        await call_guarded_procedure(client, client.generator.choice(REFUSED_OPERATIONS), key, index % 3 == 2)
         await asyncio.sleep(BACKOFF_S / 2)
 
 

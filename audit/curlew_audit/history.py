@@ -31,6 +31,13 @@ class Attempt:
     is_sent_once: bool = False
     has_idempotency_key: bool = False
     after_cursor: str | None = None
+    # Whether it has the header `Curlew-Only-Attempt`.
+    is_only_attempt: bool = False
+
+    @property
+    def may_have_other_request(self) -> bool:
+        """Whether the cluster must assume that another request with its idempotency key is in the network."""
+        return self.has_idempotency_key and not self.is_only_attempt
 
     @property
     def operation_id(self) -> str | None:
@@ -229,6 +236,8 @@ class History:
     limited_times_ms: list[int] = field(default_factory=list)
     # The records of each subject in the samples of `curlew log`.
     logged_subjects: Counter[str] = field(default_factory=Counter)
+    # The interval and the due time of each occurrence of a recurring task that one node ran more than once.
+    repeated_occurrences: list[tuple[int, int]] = field(default_factory=list)
     process_starts: list[tuple[str, float]] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     isolations: list[Isolation] = field(default_factory=list)

@@ -2,7 +2,9 @@
 
 import asyncio
 import random
+import re
 import time
+from collections import Counter
 from collections.abc import Coroutine
 from pathlib import Path
 
@@ -186,3 +188,7 @@ async def record_history(binary: Path, directory: Path, seed: int, duration_s: f
                 await run_workload(cluster, seed, duration_s)
         finally:
             cluster.close()
+    for path in directory.glob("*.log"):
+        runs = Counter(re.findall(r"recurring task run (\d+) (\d+)", path.read_text(errors="replace")))
+        history.repeated_occurrences += [(int(every), int(due)) for (every, due), count in runs.items() if count > 1]
+    history.operation_counts["repeated occurrences of recurring tasks"] = len(history.repeated_occurrences)

@@ -184,6 +184,11 @@ def refuse_keyed_attempt(attempt: Attempt) -> None:
     vars(attempt).update(response=create_error("access_denied", "unknown"), http_status=403, has_idempotency_key=True)
 
 
+def add_keyed_denial(attempts: list[Attempt], procedure: str, outcome: str, is_only_attempt: bool) -> None:
+    attempt = Attempt("bob", "n1", procedure, {}, 6, 6.1, create_error("access_denied", outcome), 403)
+    attempts.append(replace(attempt, has_idempotency_key=True, is_only_attempt=is_only_attempt))
+
+
 def commit_abandoned_call_late(history: History) -> None:
     update_attempt(history, TRANSFER, response={}, session_call_id=9)
 
@@ -305,6 +310,20 @@ def test_consecutive_cron_runs_are_valid() -> None:
     assert "cron" not in get_broken_promises(history)
 
 
+@pytest.mark.parametrize(
+    ("repeated_due_times_ms", "next_due_ms", "is_valid"),
+    [([], 2500, False), ([], 3500, True), ([2000], 2500, True), ([1500], 3000, True), ([2000], 2000, False)],
+)
+def test_missed_occurrences_coalesce_unless_a_run_was_slow(
+    repeated_due_times_ms: list[int], next_due_ms: int, is_valid: bool
+) -> None:
+    history = create_valid_history()
+    history.repeated_occurrences = [(500, due_ms) for due_ms in repeated_due_times_ms]
+    append_commit(history, "tick", {"everyMs": 500, "dueMs": 2000}, 3100)
+    append_commit(history, "tick", {"everyMs": 500, "dueMs": next_due_ms}, 3510)
+    assert ("task_once" not in get_broken_promises(history)) == is_valid
+
+
 def test_lost_response_may_commit() -> None:
     history = create_valid_history()
     update_attempt(history, TRANSFER, response={})
@@ -336,6 +355,19 @@ def test_denial_is_unknown_only_after_waiting_for_another_attempt(
         Attempt("bob", "n1", "setAlias", args, 6, other_received_s, UNAVAILABLE),
         Attempt("bob", "n2", "setAlias", args, 7, 7 + duration_s, create_error("access_denied", "unknown")),
     ]
+    assert get_broken_promises(history) == (set() if is_valid else {"error_codes"})
+
+
+@pytest.mark.parametrize("outcome", ["not_executed", "unknown"])
+@pytest.mark.parametrize("is_only_attempt", [False, True])
+@pytest.mark.parametrize("procedure", ["setAlias", "runDenied"])
+def test_keyed_denial_is_not_executed_exactly_for_an_only_attempt(
+    procedure: str, is_only_attempt: bool, outcome: str
+) -> None:
+    history = create_valid_history()
+    attempts = history.attempts if procedure == "setAlias" else history.guard_attempts
+    add_keyed_denial(attempts, procedure, outcome, is_only_attempt)
+    is_valid = is_only_attempt == (outcome == "not_executed")
     assert get_broken_promises(history) == (set() if is_valid else {"error_codes"})
 
 

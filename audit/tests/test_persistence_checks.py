@@ -27,7 +27,7 @@ def test_valid_reports_have_no_finding() -> None:
     [
         ("saved", [FIRST, SUCCESSOR]),
         ("at_most_once", [*COMMIT_ORDER, SUCCESSOR]),
-        ("slot_order", [SECOND, FIRST, SUCCESSOR]),
+        ("client_order", [SECOND, FIRST, SUCCESSOR]),
         ("adoption_order", [FIRST, SUCCESSOR, SECOND]),
     ],
 )
@@ -51,3 +51,9 @@ def test_wrong_commits_are_found(promise: str, operation_ids: list[str]) -> None
 )
 def test_wrong_report_is_found(promise: str, report: JsonObject) -> None:
     assert find_broken_promises(COMMIT_ORDER, report) == {promise}
+
+
+def test_mutation_that_overtakes_the_adopted_slot_of_its_client_is_found() -> None:
+    error = {"outcome": "unknown", "message": "it was adopted by another client"}
+    slot_loss = OUTCOME | {"client": "key/100.a", "isRestored": False, "error": error}
+    assert "client_order" in find_broken_promises([SECOND, FIRST, SUCCESSOR], slot_loss)

@@ -58,6 +58,12 @@ VIOLATIONS: list[tuple[str, Callable[[RecoveryHistory], object]]] = [
         "no_effect",
         lambda history: history.attempts.append(Attempt("ann", "n1", "append", {"operationId": "lost"}, 0, 1, REFUSAL)),
     ),
+    (
+        "no_effect",
+        lambda history: history.attempts.append(
+            Attempt("ann", "n1", "append", {"operationId": "lost"}, 1, 2, REFUSAL, has_idempotency_key=True)
+        ),
+    ),
     ("unknown_epoch", lambda history: add_read(history, "n3", "old", LOST, after="new-2")),
     ("unknown_epoch", lambda history: history.rival_epochs.append(("old", "new"))),
     ("gateway", lambda history: add_read(history, "n1", "old", LOST)),

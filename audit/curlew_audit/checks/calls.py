@@ -77,7 +77,7 @@ def check_error_shape(attempt: Attempt, attempts: list[Attempt]) -> Iterator[Fin
         return
     if error["code"] == "access_denied" and attempt.procedure == "setAlias":
         # Another attempt with the same key may be anywhere in the network.
-        is_undecided = attempt.has_idempotency_key or (
+        is_undecided = attempt.may_have_other_request or (
             error["outcome"] == "unknown" and has_waited_for_other_attempt(attempt, attempts)
         )
         expected: tuple[str, int] | None = ("unknown" if is_undecided else "not_executed", 403)

@@ -67,6 +67,10 @@ def check_refused_calls(history: History) -> Iterator[Finding]:
             "code"
         ] != expected_code:
             yield Finding("error_codes", f"expected the code {expected_code}: {attempt}")
+        elif attempt.has_idempotency_key and attempt.error.get("code") == expected_code:
+            expected_outcome = "unknown" if attempt.may_have_other_request else "not_executed"
+            if attempt.error["outcome"] != expected_outcome:
+                yield Finding("error_codes", f"expected the outcome {expected_outcome}: {attempt}")
 
 
 def check_mixed_sessions(history: History) -> Iterator[Finding]:

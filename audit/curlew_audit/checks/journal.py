@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 
-from curlew_audit.history import Finding, History
+from curlew_audit.history import Finding, History, JsonObject
 from curlew_audit.model import ACCESS_PERIOD, Claim, State
 
 # A task is overdue if it is still pending after this many commits that are each this far past its due time.
 OVERDUE_MS = 2000
 OVERDUE_COMMIT_COUNT = 200
+# How long after a slow run an occurrence that it has delayed may start, and still skip no later one.
+CATCH_UP_WINDOW_MS = 1000
 
 
 def check_entries(history: History, states: list[State]) -> Iterator[Finding]:
@@ -47,17 +49,39 @@ def check_expiry_tasks(history: History, states: list[State]) -> Iterator[Findin
         yield Finding("task_runs", f"the task of {claim} was overdue while other calls committed")
 
 
+def find_next_due_times(entry: JsonObject, slow_entries: list[JsonObject]) -> range:
+    """Returns the times at which the occurrence after that of `entry` may be due.
+
+    Missed ones coalesce. But a slow run's `timeMs` is ahead of its start, and the occurrences that it delays catch up.
+    """
+    every_ms, due_ms, time_ms = entry["args"]["everyMs"], entry["args"]["dueMs"], entry["timeMs"]
+    coalesced_ms = time_ms - (time_ms - due_ms) % every_ms + every_ms
+    is_slow = coalesced_ms > due_ms + every_ms and any(
+        other["kind"] == entry["kind"]
+        and other["args"]["dueMs"] <= time_ms
+        and other["timeMs"] >= due_ms - CATCH_UP_WINDOW_MS
+        for other in slow_entries
+    )
+    return range(due_ms + every_ms if is_slow else coalesced_ms, coalesced_ms + 1, every_ms)
+
+
 def check_interval_tasks(history: History) -> Iterator[Finding]:
     next_due_ms: dict[int, int] = {}
+    early_due_times: dict[int, range] = {}
+    repeated = set(history.repeated_occurrences)
+    slow_entries = [
+        each for each in history.journal if (each["args"].get("everyMs"), each["args"].get("dueMs")) in repeated
+    ]
     for index, entry in enumerate(history.journal):
         args = entry["args"]
+        if entry["kind"] in ("tick", "cronTick") and args["dueMs"] in early_due_times.get(args["everyMs"], ()):
+            next_due_ms[args["everyMs"]] = args["dueMs"]
         if entry["kind"] == "setUp":
             next_due_ms |= {every_ms: entry["timeMs"] + every_ms for every_ms in args["intervalsMs"]}
         elif entry["kind"] == "cronTick":
             every_ms = args["everyMs"]
             if args["dueMs"] != next_due_ms.get(every_ms, args["dueMs"] - args["dueMs"] % every_ms):
                 yield Finding("cron", f"expected the first match after the last run, {next_due_ms}: {entry}")
-            next_due_ms[every_ms] = entry["timeMs"] - entry["timeMs"] % every_ms + every_ms
         elif entry["kind"] == "tick":
             every_ms = args["everyMs"]
             expected_ms = next_due_ms.get(every_ms, args["dueMs"])
@@ -65,8 +89,9 @@ def check_interval_tasks(history: History) -> Iterator[Finding]:
                 yield Finding("task_once", f"expected dueMs >= {expected_ms}; repeated or not coalesced: {entry}")
             elif (args["dueMs"] - expected_ms) % every_ms:
                 yield Finding("task_runs", f"an interval task left its original times: {entry}")
-            missed_count = (entry["timeMs"] - args["dueMs"]) // every_ms
-            next_due_ms[every_ms] = args["dueMs"] + (missed_count + 1) * every_ms
+        if entry["kind"] in ("tick", "cronTick"):
+            due_times = find_next_due_times(entry, slow_entries)
+            early_due_times[every_ms], next_due_ms[every_ms] = due_times[:-1], due_times[-1]
         for every_ms, due_ms in list(next_due_ms.items()):
             if is_overdue(history, index, due_ms):
                 del next_due_ms[every_ms]

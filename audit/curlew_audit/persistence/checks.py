@@ -4,7 +4,6 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from operator import itemgetter
 
 from curlew_audit.history import Finding, JsonObject
 
@@ -12,7 +11,7 @@ PROMISES = {
     "saved": "A mutation that saveState confirmed commits, whatever happens to its client",
     "at_most_once": "No mutation commits twice",
     "outcomes": "A reported result is the committed one, and a not_executed mutation never commits",
-    "slot_order": "A slot's mutations commit in order",
+    "client_order": "A client's mutations commit in order, also if another client adopts some",
     "adoption_order": "A client's mutations follow those of the ended clients that it finds at its start",
     "cursor": "Saved state is from the end of a record, and the next event continues it",
     "outcome_once": "With one client at a time, the state reflects each outcome exactly once",
@@ -44,10 +43,6 @@ def get_start_ms(name: str) -> int:
     return int(name.split("/")[1].split(".")[0])
 
 
-def is_slot_loss(outcome: JsonObject) -> bool:
-    return "adopted by another client" in outcome.get("error", {}).get("message", "")
-
-
 def check_commits(record: KeyRecord, entries: list[JsonObject]) -> Iterator[Finding]:
     committed = {entry["operationId"]: entry for entry in entries}
     for operation_id, count in Counter(entry["operationId"] for entry in entries).items():
@@ -64,27 +59,13 @@ def check_commits(record: KeyRecord, entries: list[JsonObject]) -> Iterator[Find
 
 
 def check_order(record: KeyRecord, entries: list[JsonObject]) -> Iterator[Finding]:
-    """A running client whose slot is adopted continues in a new one, and order holds within each of them.
-
-    Without slot locks that is frequent, and a kill may precede its report. Only a client's own results count then.
-    """
-    outcomes = [report for report in record.list_reports("outcome") if not report["isRestored"]]
-    resolved_ids = {each["operationId"] for each in outcomes if "result" in each}
-    # The mutations of one lost slot fail together.
-    slot_indexes: dict[str, int] = {}
-    loss_counts: Counter[str] = Counter()
-    for client, reports in itertools.groupby(sorted(outcomes, key=itemgetter("client")), itemgetter("client")):
-        for is_loss, group in itertools.groupby(reports, is_slot_loss):
-            loss_counts[client] += is_loss
-            slot_indexes |= {each["operationId"]: loss_counts[client] for each in group if is_loss}
-    last_numbers: dict[tuple[str, int], int] = defaultdict(int)
+    """A client's order also holds for the mutations that it makes after another client has adopted its slot."""
+    last_numbers: dict[str, int] = defaultdict(int)
     for entry in entries:
         client, number = entry["operationId"].rsplit("/", 1)
-        slot = client, slot_indexes.get(entry["operationId"], 0)
-        if record.has_slot_locks or not record.is_shared or entry["operationId"] in resolved_ids:
-            if int(number) < last_numbers[slot]:
-                yield Finding("slot_order", f"{entry} follows mutation {last_numbers[slot]}")
-            last_numbers[slot] = int(number)
+        if int(number) < last_numbers[client]:
+            yield Finding("client_order", f"{entry} follows mutation {last_numbers[client]}")
+        last_numbers[client] = int(number)
     for earlier, later in itertools.pairwise(entries):
         newer_ms, older_ms = get_start_ms(earlier["operationId"]), get_start_ms(later["operationId"])
         is_across_restart = any(older_ms < time_ms <= newer_ms for time_ms in record.restart_times_ms)

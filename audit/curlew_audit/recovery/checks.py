@@ -61,10 +61,12 @@ def list_observations(history: RecoveryHistory) -> list[Observation]:
 
 
 def check_exports(history: RecoveryHistory, observations: list[Observation]) -> Iterator[Finding]:
+    # With a key, the outcome covers every attempt. The earlier release gave it for one.
     refused_ids = {
         each.operation_id
         for each in history.attempts
-        if each.error.get("outcome") == "not_executed" and not each.has_idempotency_key
+        if each.error.get("outcome") == "not_executed"
+        and (not each.has_idempotency_key or each.sent_s > history.upgrade_s)
     }
     for export in history.exports:
         entries = {entry["position"]: entry for entry in export.entries}

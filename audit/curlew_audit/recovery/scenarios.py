@@ -444,7 +444,10 @@ class Scenarios:
         await self.cluster.stop_processes(list(ENDPOINTS), self.generator.choice([signal.SIGTERM, signal.SIGKILL]))
         self.operator.print_step("upgrade")
         self.cluster.binary, self.cluster.has_live_queries = self.binary, True
-        self.operator.history.upgrade_s = time.monotonic()
+        history = self.operator.history
+        history.upgrade_s = time.monotonic()
+        # An epoch that the earlier release recovered skips its serial keys now.
+        history.ready_times_ms |= dict.fromkeys(history.epochs[1:], time.time() * 1000)
         self.operator.start_nodes(names)
 
     async def recover_with_old_release(self) -> str:
