@@ -1,5 +1,6 @@
 //! The simulator's command line.
 
+mod directed_bugs;
 mod plant;
 mod planted_bugs;
 
@@ -45,7 +46,7 @@ enum Command {
         #[arg(long)]
         messages: bool,
     },
-    /// Plants each known bug in a copy of the source, and prints the first seed that catches it.
+    /// Plants each known bug in a copy of the source, and prints the first seed or the test that catches it.
     Plant {
         /// The bugs to plant [default: all].
         names: Vec<String>,

@@ -7,6 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::directed_bugs::DIRECTED_BUGS;
 use crate::planted_bugs::{BUGS, Bug};
 
 /// What the simulator's build reads. Other directories, such as `target`, are not copied.
@@ -44,13 +45,14 @@ fn replace_once(source: &str, search: &str, replacement: &str) -> Result<String>
     Ok(source.replace(search, replacement))
 }
 
-/// Returns the first line of the first failure with `bug` planted, or `None` if every seed passes.
-fn run_with_bug(
-    bug: &Bug,
-    scratch_directory: &Path,
-    seed_count: u64,
-    thread_count: usize,
-) -> Result<Option<String>> {
+/// Returns every bug, with the arguments that select its test if seeds are not to catch it.
+fn list_bugs() -> impl Iterator<Item = (&'static Bug, Option<&'static str>)> {
+    let directed = DIRECTED_BUGS.iter().map(|directed| (&directed.bug, Some(directed.test_arguments)));
+    BUGS.iter().map(|bug| (bug, None)).chain(directed)
+}
+
+/// Plants `bug` in `scratch_directory`, and returns a `cargo` command for that copy.
+fn plant_bug(bug: &Bug, scratch_directory: &Path) -> Result<Command> {
     for path in COPIED_PATHS {
         copy_changed_files(&get_workspace_directory().join(path), &scratch_directory.join(path))?;
     }
@@ -58,9 +60,27 @@ fn run_with_bug(
         let path = scratch_directory.join("crates").join(file);
         fs::write(&path, replace_once(&fs::read_to_string(&path)?, search, replacement)?)?;
     }
-    let output = Command::new("cargo")
-        .current_dir(scratch_directory)
-        .env("CARGO_TARGET_DIR", scratch_directory.join("target"))
+    let mut cargo = Command::new("cargo");
+    cargo.current_dir(scratch_directory).env("CARGO_TARGET_DIR", scratch_directory.join("target"));
+    Ok(cargo)
+}
+
+/// Returns the message of the first failure of the tests that `test_arguments` select, or `None` if they pass.
+fn run_tests(mut cargo: Command, test_arguments: &str) -> Result<Option<String>> {
+    let output = cargo.arg("test").args(test_arguments.split(' ')).output().context("cannot run cargo")?;
+    let report = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        report.contains("test result:") && !report.contains("running 0 tests"),
+        "no test ran: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let message = report.lines().skip_while(|line| !line.contains(" panicked at ")).nth(1);
+    Ok((!output.status.success()).then(|| format!("its test failed: {}", message.unwrap_or_default())))
+}
+
+/// Returns the first line of the first failure, or `None` if every seed passes.
+fn run_seed_range(mut cargo: Command, seed_count: u64, thread_count: usize) -> Result<Option<String>> {
+    let output = cargo
         .args(["run", "--quiet", "--package", "curlew-sim", "--", "run", "--max-failures", "1"])
         .args(["--count", &seed_count.to_string(), "--threads", &thread_count.to_string()])
         .output()
@@ -85,10 +105,10 @@ pub fn plant_bugs(
     seed_count: u64,
     thread_count: usize,
 ) -> Result<bool> {
-    if let Some(name) = names.iter().find(|name| BUGS.iter().all(|bug| bug.name != *name)) {
+    if let Some(name) = names.iter().find(|name| list_bugs().all(|(bug, _)| bug.name != *name)) {
         bail!(
             "no bug is named {name}; the names are {}",
-            Vec::from_iter(BUGS.iter().map(|bug| bug.name)).join(", ")
+            Vec::from_iter(list_bugs().map(|(bug, _)| bug.name)).join(", ")
         );
     }
     let temporary_directory = tempfile::tempdir()?;
@@ -98,11 +118,17 @@ pub fn plant_bugs(
     let is_workspace = scratch_directory.canonicalize()? == get_workspace_directory().canonicalize()?;
     ensure!(!is_workspace, "--scratch-directory must not be the workspace itself");
     let mut is_each_caught = true;
-    for bug in BUGS.iter().filter(|bug| names.is_empty() || names.iter().any(|name| name == bug.name)) {
-        let result = run_with_bug(bug, &scratch_directory, seed_count, thread_count);
+    for (bug, test_arguments) in
+        list_bugs().filter(|(bug, _)| names.is_empty() || names.iter().any(|name| name == bug.name))
+    {
+        let result = plant_bug(bug, &scratch_directory).and_then(|cargo| match test_arguments {
+            Some(arguments) => run_tests(cargo, arguments),
+            None => run_seed_range(cargo, seed_count, thread_count),
+        });
         is_each_caught &= matches!(result, Ok(Some(_)));
         match result {
             Ok(Some(failure)) => println!("{}: {failure:.200}", bug.name),
+            Ok(None) if test_arguments.is_some() => println!("{}: MISSED by its test", bug.name),
             Ok(None) => println!("{}: MISSED by {seed_count} seeds", bug.name),
             Err(error) => println!("{}: ERROR: {error:#}", bug.name),
         }
@@ -116,7 +142,7 @@ mod tests {
 
     #[test]
     fn each_edit_matches_the_source_once() {
-        for Bug { name, edits } in BUGS {
+        for (Bug { name, edits }, _) in list_bugs() {
             for (file, search, replacement) in *edits {
                 let source = fs::read_to_string(get_workspace_directory().join("crates").join(file)).unwrap();
                 let edited = replace_once(&source, search, replacement);

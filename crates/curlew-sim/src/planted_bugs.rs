@@ -334,14 +334,6 @@ pub const BUGS: &[Bug] = &[
         )],
     },
     Bug {
-        name: "refuse-retry-for-all-attempts",
-        edits: &[(
-            "curlew-gateway/src/core/calls/mod.rs",
-            "&& pending.may_have_other_request",
-            "&& pending.may_have_other_request && error.is_admission_refusal()",
-        )],
-    },
-    Bug {
         name: "redirect-executed-call-as-not-run",
         edits: &[(
             "curlew-replica/src/router/replies.rs",
@@ -399,6 +391,14 @@ pub const BUGS: &[Bug] = &[
             "curlew-consensus/src/sealing.rs",
             "(retires_own || !is_in_lineage(node, reported.history.epoch))",
             "retires_own",
+        )],
+    },
+    Bug {
+        name: "seal-beside-stopped-rival",
+        edits: &[(
+            "curlew-consensus/src/sealing.rs",
+            "find(|(_, report)| report.has_served_past(&logged.forks))",
+            "find(|(_, report)| logged.forks.iter().any(|fork| fork.history == report.log_end.0))",
         )],
     },
     Bug {

@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::coverage::{Coverage, Path};
 use crate::host::Exit;
 use crate::random::{Draw, Random};
-use crate::world::{World, trace};
+use crate::world::{POLL_INTERVAL, PROGRESS_TIMEOUT, World, trace};
 
 /// The stack size of a thread that runs seeds.
 pub const THREAD_STACK_BYTES: usize = 8 << 20;
@@ -182,11 +182,22 @@ impl World {
         minority.iter().for_each(|&host| self.start_process(host));
     }
 
+    /// The timeout excludes the time for which the rate limit alone delays the longest backlog of a session.
+    fn wait_for_pending_requests(&mut self) {
+        let backlog_count = self.clients.sessions.iter().map(|session| session.core.pending_count()).max();
+        let limited_s = backlog_count.unwrap_or(0) as u64 / u64::from(self.config.max_requests_per_s);
+        let timeout = PROGRESS_TIMEOUT + Duration::from_secs(limited_s);
+        trace!(self, "the longest backlog of a session has {backlog_count:?} requests");
+        self.poll_with_timeout(POLL_INTERVAL, timeout, "every pending request has ended", |world| {
+            world.clients.is_idle()
+        });
+    }
+
     /// Waits for the faults to end, and checks that all work finishes and that nothing was lost.
     pub fn check_progress(&mut self) {
         self.wait_until("every fault has ended", |world| world.faults.active_count == 0);
         let healed_at_ms = self.get_time_ms();
-        self.wait_until("every pending request has ended", |world| world.clients.is_idle());
+        self.wait_for_pending_requests();
         self.wait_until("every member is ready", |world| {
             world.faults.list_serving_nodes().into_iter().all(|host| world.servers[host].is_ready())
         });
@@ -206,6 +217,7 @@ impl World {
         self.check_held_records();
 
         self.wait_until("the deploy in progress has ended", |world| !world.checker.has_staged_deploy());
+        self.checker.check_archive_replay(target.epoch);
         self.wait_until("every task that was due has run", |world| {
             world.checker.get_next_task_time_ms(target.epoch).is_none_or(|time_ms| time_ms > healed_at_ms)
         });

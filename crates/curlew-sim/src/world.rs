@@ -22,6 +22,7 @@ const START_TIME_MS: u64 = 1_800_000_000_000;
 const MAX_EVENT_COUNT: u64 = 20_000_000;
 /// How long a cluster without faults may take to reach a condition.
 pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Prints a line of the trace, if the run has one.
 macro_rules! trace {
@@ -161,14 +162,19 @@ impl World {
     }
 
     /// Runs until `is_reached`, which is polled each `interval`, and fails after [`PROGRESS_TIMEOUT`].
-    pub fn poll_until(
+    pub fn poll_until(&mut self, interval: Duration, goal: &str, is_reached: impl FnMut(&mut Self) -> bool) {
+        self.poll_with_timeout(interval, PROGRESS_TIMEOUT, goal, is_reached);
+    }
+
+    pub fn poll_with_timeout(
         &mut self,
         interval: Duration,
+        timeout: Duration,
         goal: &str,
         mut is_reached: impl FnMut(&mut Self) -> bool,
     ) {
         trace!(self, "waiting until {goal}");
-        let deadline = self.now + PROGRESS_TIMEOUT;
+        let deadline = self.now + timeout;
         while !is_reached(self) {
             assert!(self.now < deadline, "no progress: expected that {goal}\n{}", self.describe_servers());
             self.run_for(interval);
@@ -176,6 +182,6 @@ impl World {
     }
 
     pub fn wait_until(&mut self, goal: &str, is_reached: impl FnMut(&mut Self) -> bool) {
-        self.poll_until(Duration::from_millis(20), goal, is_reached);
+        self.poll_until(POLL_INTERVAL, goal, is_reached);
     }
 }

@@ -1,6 +1,6 @@
 //! Checks what a recovery keeps, by reading copies of the nodes' files as `curlew export --data-dir` does.
 
-use curlew_consensus::{EntryPayload, StoredLog};
+use curlew_consensus::{CommittedEntry, EntryPayload, StoredLog};
 use curlew_protocol::admin::ReadmitReport;
 use curlew_replica::StoredData;
 use curlew_state::Batch;
@@ -94,6 +94,25 @@ impl Checker {
         })?;
         let is_in_log = held.batches.contains(&entry.payload);
         (is_in_log || version.seq() <= held.committed.position.seq).then(|| version.cursor())
+    }
+
+    /// Returns whether `rival` has committed an entry with data or members that `epoch` lacks, or `disk` holds such a batch.
+    pub(super) fn has_entry_outside(&self, rival: Epoch, disk: &MemoryDisk, epoch: Epoch) -> bool {
+        let own = || self.get_history(epoch).entries.iter().map(|(entry, _)| entry);
+        let shared_count = self
+            .get_history(rival)
+            .entries
+            .iter()
+            .zip(own())
+            .take_while(|((entry, _), own)| entry == *own)
+            .count();
+        let is_nonempty = |entry: &CommittedEntry| {
+            matches!(entry.payload, EntryPayload::Data(_)) || entry.membership.is_some()
+        };
+        self.get_history(rival).entries[shared_count..].iter().any(|(entry, _)| is_nonempty(entry))
+            || HeldRecords::load(disk).is_some_and(|held| {
+                held.batches.iter().any(|batch| own().all(|entry| entry.payload != *batch))
+            })
     }
 
     /// Returns whether the history of `epoch` passes through `end`, whose branch names the leader that wrote it.

@@ -93,6 +93,12 @@ impl Checker {
         self.epochs.values().any(|record| !record.lost_hosts.is_empty())
     }
 
+    /// Returns whether a node may get a request with an epoch that its own does not include. A removed node that has
+    /// not heard of its removal commits nothing, so unlike a lost member it excuses no stale read.
+    pub(super) fn may_refuse_epoch(&self) -> bool {
+        self.has_lost_members() || self.has_former_members
+    }
+
     /// Returns whether `epoch` is `other`, has retired it, or is of a later restore.
     pub fn includes_epoch(&self, epoch: Epoch, other: Epoch) -> bool {
         epoch == other

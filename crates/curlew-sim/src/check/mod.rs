@@ -27,6 +27,7 @@ mod watches;
 use std::collections::BTreeMap;
 
 use curlew_consensus::{AppliedState, CommittedEntry, EntryPayload, Status};
+use curlew_replica::WorkId;
 use curlew_state::{StateConfig, Version};
 use curlew_types::internal_calls::ClaimId;
 use curlew_types::{Cursor, Epoch, LogIndex, Seq, Term};
@@ -78,10 +79,8 @@ pub(crate) struct Checker {
     pub may_change_epoch: bool,
     /// Whether members or their disks were lost, so that a new epoch may lack records that only they held.
     pub is_loss_accepted: bool,
-    /// The crashes inside a query or an access function.
-    pub query_crash_count: usize,
-    /// The watched queries, with their keys, that have failed because of one.
-    blamed_queries: Vec<(WatchedQuery, usize)>,
+    /// The calls, tasks and queries inside which a node has crashed.
+    pub crashed_work: Vec<WorkId>,
     /// The end of the record that committed last.
     pub newest_cursor: Option<Cursor>,
     /// The empty history, then one for each epoch and for each branch that a forced recovery made.
@@ -90,6 +89,8 @@ pub(crate) struct Checker {
     /// Each value that `newest_cursor` has had.
     commit_order: Vec<Cursor>,
     recovery: RecoveryCheck,
+    /// Whether a node with data was no member when an epoch started, and so stayed in an earlier one.
+    has_former_members: bool,
     /// The history that each entry first committed in, and the entry before it.
     entries: BTreeMap<EntryId, (usize, EntryId)>,
     /// The backup from which a node may found a cluster.
@@ -107,8 +108,7 @@ impl Checker {
             coverage: Coverage::default(),
             may_change_epoch: false,
             is_loss_accepted: false,
-            query_crash_count: 0,
-            blamed_queries: Vec::new(),
+            crashed_work: Vec::new(),
             newest_cursor: None,
             histories: vec![History::new(
                 config.speculation.is_some_and(|config| config.max_slow_trial_count == 0),
@@ -116,6 +116,7 @@ impl Checker {
             epochs: BTreeMap::new(),
             commit_order: Vec::new(),
             recovery: RecoveryCheck::default(),
+            has_former_members: false,
             entries: BTreeMap::from([(EntryId::default(), (0, EntryId::default()))]),
             restored_backup: None,
             restored_history_index: 0,

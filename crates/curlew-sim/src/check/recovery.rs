@@ -52,8 +52,8 @@ pub(crate) struct RecoveryCheck {
     held_records: Vec<(Epoch, HostId, HeldRecords)>,
     /// Since when the first node of each pair has taken part in an epoch although it reaches the second.
     contact_times: BTreeMap<(HostId, HostId), Duration>,
-    /// The epochs beside which one that they have retired has had a leader.
-    contested_epochs: BTreeSet<Epoch>,
+    /// Until when each node has reported that its epoch serves. One that is sealed while it serves goes on reporting that.
+    serving_ends: BTreeMap<(HostId, Epoch), Duration>,
 }
 
 /// What is known of one data directory.
@@ -64,8 +64,8 @@ struct NodeRecord {
     earlier_epochs: BTreeSet<Epoch>,
     /// When the running process became sealed, and in which epoch, unless it has taken part in one since.
     seal: Option<(Duration, Epoch)>,
-    /// Whether the running process has been ready.
-    has_served: bool,
+    /// When the running process started, and the epoch of its data then, until it first votes.
+    quarantine: Option<(Duration, Epoch)>,
     /// The epochs whose recoveries sealed it.
     awaiting_epochs: Vec<Epoch>,
     /// The members that it knew of when it was last sealed.
@@ -123,10 +123,12 @@ impl World {
 
     /// Forgets what a wipe or a rollback has taken from `host`, which has just read its disk.
     pub fn record_boot(&mut self, host: HostId) {
-        let epoch = self.read_status(host).expect("the node has booted").membership.get_epoch();
-        let (now, is_damaged) = (self.now, self.faults.is_damaged(host));
+        let status = self.read_status(host).expect("the node has booted");
+        let (epoch, now, is_damaged) =
+            (status.membership.get_epoch(), self.now, self.faults.is_damaged(host));
+        self.end_service(host);
         let node = self.get_node_record(host);
-        (node.seal, node.has_served) = (None, false);
+        (node.seal, node.quarantine) = (None, status.data_epoch.map(|epoch| (now, epoch)));
         if epoch == Epoch::default() {
             // A later rollback can restore an image from before the wipe.
             *node = NodeRecord {
@@ -161,6 +163,7 @@ impl World {
             if self.read_status(host).is_some_and(|status| status.has_seal) {
                 self.get_node_record(host).awaiting_epochs.push(epoch);
             }
+            self.checker.has_former_members |= self.get_node_record(host).epoch.is_some();
         }
         let mut abandoned_record = None;
         for member in membership.get_members().filter(|member| !member.is_lost) {
@@ -197,9 +200,13 @@ impl World {
     /// Checks the change from the last reported status of `host` to `status`.
     pub fn check_seal(&mut self, host: HostId, status: &Status) {
         let (now, is_first) = (self.now, self.servers[host].get_status().is_none());
-        self.record_contested_epochs();
+        self.record_service(host, status);
         let node = self.get_node_record(host);
-        node.has_served |= status.not_ready_reason.is_none();
+        node.quarantine.take_if(|_| status.is_settled);
+        // An empty node stores no seal, and drops it once no node with data reports that epoch.
+        if node.epoch.is_none() && status.data_epoch.is_none() && !status.has_seal {
+            (node.seal, node.awaiting_epochs) = (None, Vec::new());
+        }
         if status.role == Role::Sealed && node.seal.is_none() {
             let epoch = node
                 .epoch
@@ -218,15 +225,31 @@ impl World {
         }
     }
 
-    fn record_contested_epochs(&mut self) {
-        let statuses = self.get_nodes().filter_map(|host| self.servers[host].get_status());
-        for led in Vec::from_iter(
-            statuses.filter(|status| status.leader.is_some()).filter_map(|status| status.data_epoch),
-        ) {
-            let successors =
-                self.checker.epochs.iter().filter(|(_, record)| record.retired_epochs.contains(&led));
-            self.checker.recovery.contested_epochs.extend(successors.map(|(epoch, _)| *epoch));
+    fn record_service(&mut self, host: HostId, status: &Status) {
+        match status.data_epoch {
+            _ if status.has_seal => {}
+            Some(epoch) if status.has_majority => {
+                self.checker.recovery.serving_ends.insert((host, epoch), Duration::MAX);
+            }
+            _ => self.end_service(host),
         }
+    }
+
+    fn end_service(&mut self, host: HostId) {
+        let ends = self.checker.recovery.serving_ends.iter_mut().filter(|((node, _), _)| *node == host);
+        ends.for_each(|(_, end)| *end = self.now.min(*end));
+    }
+
+    /// Returns whether `host` has not voted since its restart, and a node has since served an epoch that its own has
+    /// retired, with an entry that its own lacks.
+    fn has_serving_rival(&self, host: HostId) -> bool {
+        let RecoveryCheck { nodes, serving_ends, .. } = &self.checker.recovery;
+        let Some((started_at, epoch)) = nodes[&host].quarantine else { return false };
+        serving_ends.iter().any(|(&(peer, rival), &end)| {
+            end >= started_at
+                && self.checker.epochs.get(&epoch).is_some_and(|own| own.retired_epochs.contains(&rival))
+                && self.checker.has_entry_outside(rival, &self.servers[peer].disk, epoch)
+        })
     }
 
     fn check_new_seal(&mut self, host: HostId, epoch: Epoch) {
@@ -242,8 +265,7 @@ impl World {
         {
             return self.checker.coverage.record(Path::SealedBesideNewEpoch);
         }
-        let RecoveryCheck { nodes, contested_epochs, .. } = &self.checker.recovery;
-        if !nodes[&host].has_served && contested_epochs.contains(&epoch) {
+        if self.has_serving_rival(host) {
             return;
         }
         self.checker.coverage.record(Path::SealedByCommand);
@@ -347,6 +369,9 @@ impl World {
         for host in self.get_nodes() {
             if self.faults.is_damaged(host) {
                 self.get_node_record(host).kept_ends.clear();
+            }
+            if self.servers[host].process.is_none() {
+                self.end_service(host);
             }
             self.check_sealed_service(host);
             self.get_nodes().for_each(|peer| self.check_contact(host, peer));

@@ -1,16 +1,20 @@
 //! Checks that a backup is a committed state, and starts the history of a cluster that is restored from it.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use curlew_btree::KeyRange;
 use curlew_consensus::{CommittedEntry, EntryPayload};
 use curlew_protocol::admin::BackupSummary;
-use curlew_state::{BackupContents, State, StateLoader, Version};
+use curlew_state::{BackupContents, State, StateLoader, TreeId, Version};
 use curlew_types::parallel::run_serially;
 use curlew_types::{Cursor, Epoch, LogIndex};
 
 use super::{Checker, EntryId, ReadFloor};
 use crate::coverage::Path;
+
+/// The metadata, and the outcomes with their indexes, of which a replay evicts fewer because a backup omits some.
+const UNCOMPARED_TREES: [TreeId; 6] = [0, 6, 14, 15, 17, 18];
 
 /// Where a backup's state lies in the committed order.
 #[derive(Clone, Copy)]
@@ -21,16 +25,24 @@ pub(crate) struct BackupPosition {
 
 /// Returns the state that a restore loads from a backup of `version`.
 pub(super) fn load_backup(version: &Version) -> State {
-    let (loader, backup) = (StateLoader::new(), BackupContents::new(version, run_serially));
+    let loader = StateLoader::new();
+    for (tree, entries) in list_backup_entries(version) {
+        loader.add_run(tree, entries).expect("a tree's keys ascend");
+    }
+    loader.finish().expect("a backup loads")
+}
+
+fn list_backup_entries(version: &Version) -> BTreeMap<TreeId, Vec<(Vec<u8>, Vec<u8>)>> {
+    let (mut trees, backup) = (BTreeMap::new(), BackupContents::new(version, run_serially));
     for tree in backup.list_tree_ids() {
         let mut entries = Vec::new();
         backup.scan_range(tree, KeyRange::ALL, |key, value| {
             entries.push((key.to_vec(), value.to_vec()));
             ControlFlow::Continue(())
         });
-        loader.add_run(tree, entries).expect("a tree's keys ascend");
+        trees.insert(tree, entries);
     }
-    loader.finish().expect("a backup loads")
+    trees
 }
 
 impl Checker {
@@ -41,6 +53,33 @@ impl Checker {
             found.unwrap_or_else(|| panic!("P2: {summary:?} is no committed state"));
         self.check_read(floor, None, Some(self.histories[history_index].entries[entry_count - 1].1.cursor()));
         BackupPosition { history_index, entry_count }
+    }
+
+    /// Checks that an archive of `epoch` gives its last state: a backup of an earlier state, and a replay of the later log.
+    pub fn check_archive_replay(&self, epoch: Epoch) {
+        let entries = &self.get_history(epoch).entries;
+        let own_entries = &entries[entries.partition_point(|(_, version)| version.epoch() != epoch)..];
+        let ((_, base), later_entries) =
+            own_entries[own_entries.len() / 4..].split_first().expect("an epoch has an entry");
+        let mut state = load_backup(base);
+        state.set_epoch(epoch, self.state_config);
+        for (entry, _) in later_entries {
+            if let EntryPayload::Data(bytes) = &entry.payload {
+                state.apply_batch(bytes).expect("a committed batch can be decoded");
+            }
+        }
+        let (_, live) = entries.last().expect("an epoch has an entry");
+        let [replayed, expected] = [&state.publish(), live].map(list_backup_entries);
+        for tree in replayed.keys().chain(expected.keys()).filter(|tree| !UNCOMPARED_TREES.contains(tree)) {
+            let [replayed, expected] =
+                [&replayed, &expected].map(|trees| trees.get(tree).filter(|entries| !entries.is_empty()));
+            assert!(
+                replayed == expected,
+                "tree {tree} differs after a replay from {} to {}",
+                base.cursor(),
+                live.cursor()
+            );
+        }
     }
 
     /// Allows a cluster to start from the backup at `position`. No node of the old cluster may run again.

@@ -1,7 +1,9 @@
 //! Checks what one watch of a live query gets, against the model at each cursor that its client is told.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
+use curlew_replica::WorkId;
 use curlew_types::{Cursor, SystemCode};
 use serde_json::Value;
 
@@ -24,6 +26,12 @@ fn is_crash_error(result: &WatchResult) -> bool {
     result.as_ref().is_err_and(|code| code == SystemCode::ProcedureFailed.as_str())
 }
 
+/// Returns the id under which a node reports a crash in `call` of `subject`.
+fn compute_work_id(call: WatchedCall, subject: &str) -> WorkId {
+    let (name, arguments) = call.encode();
+    WorkId(BuildHasherDefault::<DefaultHasher>::default().hash_one(("query", Some(subject), name, arguments)))
+}
+
 pub(crate) struct WatchCheck {
     call: WatchedCall,
     /// What its next result must include.
@@ -38,17 +46,12 @@ pub(crate) struct WatchCheck {
 }
 
 impl Checker {
-    /// Checks that a crash explains the `procedure_failed` of `call`. Each crash in a query blames one query and key.
+    /// Checks that a node has crashed in the query and key of `call`. Callers share runs, so it may have been another's.
     fn check_blame(&mut self, call: WatchedCall) {
-        if !self.blamed_queries.contains(&(call.query, call.key)) {
-            self.blamed_queries.push((call.query, call.key));
-        }
-        assert!(
-            self.blamed_queries.len() <= self.query_crash_count,
-            "{:?} failed, but nodes crashed in only {} queries",
-            self.blamed_queries,
-            self.query_crash_count
-        );
+        let is_crashed = |subject: String| self.crashed_work.contains(&compute_work_id(call, &subject));
+        let mut subjects =
+            (0..10).flat_map(|caller| ["session", "stream"].map(|kind| format!("{kind}-{caller}")));
+        assert!(subjects.any(is_crashed), "{call:?} failed, but no node has crashed in that query and key");
         self.coverage.record(Path::BlamedWatchFailed);
     }
 
@@ -222,5 +225,24 @@ impl WatchCheck {
             && self.call.predict_refusal(rows).is_none()
             && self.matches_rows(rows);
         (has_passed || is_unchanged) && self.time_ms.is_none_or(|time_ms| now_ms <= time_ms + MAX_TIME_AGE_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::config::Config;
+    use crate::random::Random;
+
+    #[test]
+    #[should_panic(expected = "key: 2, caller: 0 } failed, but no node has crashed in that query and key")]
+    fn a_crash_does_not_explain_the_failure_of_another_key() {
+        let mut checker = Checker::new(&Config::draw(&mut Random::seed_from_u64(0)));
+        let call = WatchedCall { query: WatchedQuery::GetJob, key: 1, caller: 0 };
+        checker.crashed_work.extend(["session-1", "stream-2"].map(|subject| compute_work_id(call, subject)));
+        checker.check_blame(call);
+        checker.check_blame(WatchedCall { key: 2, ..call });
     }
 }

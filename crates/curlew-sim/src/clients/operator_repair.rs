@@ -2,8 +2,10 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_consensus::Membership;
 use curlew_protocol::admin::AdminRequest;
 use curlew_types::{Epoch, NodeName};
 use rand::Rng;
@@ -46,8 +48,8 @@ impl Repair {
         self.chosen_epoch = epoch;
     }
 
-    /// Sends the next command, if one is due. Returns the epoch in which all reachable members are ready.
-    pub fn advance(&mut self, world: &mut World) -> Option<Epoch> {
+    /// Sends the next command, if one is due. Returns the configuration whose reachable members are all ready.
+    pub fn advance(&mut self, world: &mut World) -> Option<Arc<Membership>> {
         if let Some(result) = self.response.take() {
             self.refusal =
                 result.and_then(Result::err).map_or(String::new(), |error| error.message.to_string());
@@ -58,9 +60,9 @@ impl Repair {
         if world.now < self.next_command_at {
             return None;
         }
-        let epoch = self.find_serving_epoch(world);
+        let membership = self.find_serving_membership(world);
         self.hosts.shuffle(&mut world.random);
-        if epoch.is_none()
+        if membership.is_none()
             && let Some((gateway, request)) =
                 self.hosts.iter().find_map(|&host| self.follow_advice(world, host))
         {
@@ -70,7 +72,7 @@ impl Repair {
                 *response.borrow_mut() = Some(result)
             });
         }
-        epoch
+        membership
     }
 
     /// Sends a command as a second operator would who has read no status. It may name any member as lost.
@@ -88,7 +90,7 @@ impl Repair {
         world.send_disruptive_request(gateway, request, |_, _| {});
     }
 
-    fn find_serving_epoch(&self, world: &World) -> Option<Epoch> {
+    fn find_serving_membership(&self, world: &World) -> Option<Arc<Membership>> {
         let get_ready_status = |host: HostId| {
             let server = &world.servers[host];
             server.get_status().filter(|status| server.is_ready() && status.not_ready_reason.is_none())
@@ -102,7 +104,7 @@ impl Repair {
         // A node of a rival epoch that is no member has yet to seal this one.
         let is_final =
             self.hosts.len() < world.get_nodes().len() || !world.checker.has_unretired_epoch(epoch);
-        (is_serving && is_final).then_some(epoch)
+        (is_serving && is_final).then(|| Arc::clone(&leader.membership))
     }
 
     /// Returns the command that the status of `host` asks for, and where to send it.

@@ -4,8 +4,10 @@
 //! returns before, during or after the recovery. In some runs a third, *rival* side is recovered as well.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_consensus::Membership;
 use curlew_protocol::admin::AdminRequest;
 use curlew_types::Epoch;
 use rand::Rng;
@@ -66,7 +68,7 @@ impl World {
 
         self.start_split_load(SPLIT_LOAD_DURATION);
         let lost_nodes = self.split_cluster();
-        let epochs = self.wait_for_repairs();
+        let epochs = Vec::from_iter(self.wait_for_repairs().iter().map(EpochSource::get_epoch));
         self.checker.coverage.record_if(epochs.len() > 1, Path::RivalEpochsServed);
 
         let chosen_epoch =
@@ -83,7 +85,8 @@ impl World {
         } else {
             self.bring_back_nodes(&lost_nodes);
         }
-        let final_epoch = self.wait_for_repairs()[0];
+        let final_membership = self.wait_for_repairs().remove(0);
+        let final_epoch = final_membership.get_epoch();
         if let Some(epoch) = chosen_epoch {
             let (record_count, kept_count) = self.checker.count_shared_records(epoch, final_epoch);
             assert_eq!(
@@ -91,7 +94,7 @@ impl World {
                 "P1: {final_epoch} has displaced the recovered epoch {epoch}"
             );
         }
-        self.adopt_members(final_epoch);
+        self.adopt_members(&final_membership);
         (self.config.faults, self.faults.split) = (regular_faults, Split::default());
     }
 
@@ -261,33 +264,30 @@ impl World {
         }
     }
 
-    /// Lets the operator work until the faults have ended and each side under repair serves. Returns their epochs.
-    fn wait_for_repairs(&mut self) -> Vec<Epoch> {
+    /// Lets the operator work until the faults have ended and each side under repair serves. Returns their members.
+    fn wait_for_repairs(&mut self) -> Vec<Arc<Membership>> {
         let advance_repairs = |world: &mut Self| {
             let mut repairs = std::mem::take(&mut world.faults.split.repairs);
-            let epochs = Vec::from_iter(repairs.iter_mut().map(|repair| repair.advance(world)));
+            let memberships = Vec::from_iter(repairs.iter_mut().map(|repair| repair.advance(world)));
             world.faults.split.repairs = repairs;
-            Option::<Vec<Epoch>>::from_iter(epochs)
+            Option::<Vec<_>>::from_iter(memberships)
         };
         self.wait_until("the load has ended", |world| {
             advance_repairs(world);
             !world.clients.is_load_running
         });
-        let mut epochs = None;
+        let mut memberships = None;
         self.wait_until("the documented steps have made every reachable member ready", |world| {
-            epochs = advance_repairs(world).filter(|_| world.faults.active_count == 0);
-            epochs.is_some()
+            memberships = advance_repairs(world).filter(|_| world.faults.active_count == 0);
+            memberships.is_some()
         });
         self.disarm_step_faults();
-        epochs.expect("the wait has ended")
+        memberships.expect("the wait has ended")
     }
 
-    /// Takes the members of `epoch` as the cluster's, since a recovery may keep or lose any change of members.
-    fn adopt_members(&mut self, epoch: Epoch) {
-        let mut statuses = self.servers.iter().filter_map(|server| server.get_status());
-        let leader =
-            statuses.find(|status| status.writable.is_some() && status.membership.get_epoch() == epoch);
-        self.faults.members = list_members(&leader.expect("the epoch serves").membership).collect();
+    /// Takes `membership` as the cluster's, since a recovery may keep or lose any change of members.
+    pub fn adopt_members(&mut self, membership: &Arc<Membership>) {
+        self.faults.members = list_members(membership).collect();
         self.config.lists_spare = false;
         self.update_gateway_addresses();
     }

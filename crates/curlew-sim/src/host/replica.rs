@@ -316,8 +316,7 @@ impl World {
         if let Some(work) = take_last_work()
             && self.take_crash_trigger(host, Fault::CrashInProcedure)
         {
-            let is_mutation = matches!(kind, ThreadKind::Executor | ThreadKind::SpeculationWorker);
-            self.checker.query_crash_count += usize::from(!is_mutation);
+            self.checker.crashed_work.push(work);
             return self.crash_in_work(host, work);
         }
         let process = self.servers[host].process.as_mut().expect("the process is running");

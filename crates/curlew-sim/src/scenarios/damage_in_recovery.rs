@@ -93,19 +93,20 @@ fn commit_unshared_writes(world: &mut World) -> Cursor {
     shared
 }
 
-/// Runs `curlew recover` with the holder, and follows its refusals.
-fn recover_with_holder(world: &mut World) {
+/// Runs `curlew recover` with the holder, and follows its refusals. Returns whether it needed `--skip-damaged`.
+fn recover_with_holder(world: &mut World) -> bool {
     let (lost, mut skip_damaged) = (vec![world.servers[WIPED].name.clone()], false);
     loop {
         world.run_for(ms(5000));
         let request = AdminRequest::Recover { lost: lost.clone(), from: None, skip_damaged };
-        let Err(error) = world.try_admin_request(BEHIND, request).unwrap() else { return };
+        let Err(error) = world.try_admin_request(BEHIND, request).unwrap() else { return skip_damaged };
         if error.message.contains("--skip-damaged") {
             assert!(!skip_damaged && error.message.contains("the damaged files of n0"), "{error}");
             skip_damaged = true;
             continue;
         } else if !error.message.contains("a read error keeps") {
-            return assert!(error.message.contains("needs no forced recovery"), "{error}");
+            assert!(error.message.contains("needs no forced recovery"), "{error}");
+            return false;
         }
         restart_holder_without_read_errors(world);
     }
@@ -154,18 +155,20 @@ fn check_fault_at_step(step: Step, fault: FileFault, prefix: &'static str) {
             world.faults.record_damage(HOLDER, world.now);
             world.start_process(HOLDER);
         }
-        if step == Step::Recovery {
-            recover_with_holder(world);
+        let is_given_up = if step == Step::Recovery {
+            recover_with_holder(world)
         } else {
             readmit_holder(world);
-        }
+            true
+        };
         world.start_process(WIPED);
         world.wait_until("every member is ready", |world| world.are_members_ready());
         disk.set_unreadable("", false);
 
-        let mut readable = BTreeSet::from_iter(
-            list_kept_prefixes(&disk).iter().flat_map(|prefix| list_intact_records(&disk, prefix)),
-        );
+        // The cluster itself must have every record that the operator has not given up.
+        let kept_prefixes = list_kept_prefixes(&disk).into_iter().filter(|_| is_given_up);
+        let mut readable =
+            BTreeSet::from_iter(kept_prefixes.flat_map(|prefix| list_intact_records(&disk, &prefix)));
         if step == Step::Recovery {
             let epoch = world.get_observations(BEHIND).last_committed.epoch;
             readable.extend(1..=world.checker.count_shared_records(shared.epoch, epoch).1 as u64);

@@ -1,11 +1,14 @@
 //! Situations in which a simpler design of live queries shows a wrong result. The checks of a seed see each result too.
 
-use curlew_client::RequestId;
+use curlew_client::{RequestId, RequestOptions};
 use serde_json::{Value, json};
 
-use super::{accept_job, ms, run_scenario};
-use crate::application::{FIELD_VERSION, INDEX_VERSION, JOB_COUNT, Mutation};
+use super::{CLIENT, accept_job, create_calm_config, ms, run_scenario, run_worlds};
+use crate::application::{
+    FIELD_VERSION, INDEX_VERSION, JOB_COUNT, Mutation, USER_ROLE, ZONE_COUNT, format_room,
+};
 use crate::check::{WatchResult, WatchedCall, WatchedQuery};
+use crate::config::Config;
 use crate::coverage::Path;
 use crate::host::{Exit, ThreadKind};
 use crate::network::Closure;
@@ -101,6 +104,18 @@ fn a_starved_watch_stops_being_live_and_an_unchanged_one_stays_live() {
         world.commit_mutation(leader, accept_job(0, 7));
         world.run_for(ms(1_100));
         assert_eq!(watches.map(|watch| world.is_watch_live(watch)), [false, true]);
+    });
+}
+
+/// With more nodes, the gateway moves its watches first.
+#[test]
+fn a_watch_stops_being_live_if_the_only_node_reports_no_round() {
+    run_scenario(|world, [node]| {
+        let [watch] = world.start_watches(node, 0, [WatchedQuery::CountJobs]);
+        world.stall_threads(node, &[ThreadKind::Subscriptions], ms(5_000));
+        world.commit_mutation(node, accept_job(0, 7));
+        world.run_for(ms(1_500));
+        assert_eq!((world.get_watch_result(watch), world.is_watch_live(watch)), (Some(Ok(json!(0))), false));
     });
 }
 
@@ -263,5 +278,50 @@ fn watches_stop_being_live_under_a_new_leader_that_cannot_commit() {
             );
         }
         world.open_routes(&[(leader, follower), (leader, successor)]);
+    });
+}
+
+#[test]
+fn replies_that_fill_a_connection_stop_neither_its_results_nor_its_events() {
+    const PENDING_QUERY_COUNT: usize = 900;
+    const BYTES_PER_STEP: usize = 2_000;
+    let create_config = |seed| Config { max_requests_per_s: u32::MAX, ..create_calm_config(3, seed) };
+    run_worlds(create_config, |world| {
+        world.set_up_cluster();
+        assert_eq!(world.add_http_client(USER_ROLE), CLIENT);
+        world.run_for(ms(1000));
+        let leader = world.find_leader().unwrap();
+        let follower = (leader + 1) % 3;
+        let [watch] = world.start_watches(follower, 0, [WatchedQuery::CountJobs]);
+        world.join_rooms(0, (0..ZONE_COUNT).map(format_room).collect(), false);
+        world.wait_until("the rooms are joined", |world| world.clients.is_idle());
+        let socket = world.clients.sessions[0].socket.unwrap();
+        let run_slow_link = |world: &mut World, step_count| {
+            for _ in 0..step_count {
+                while world.clients.sessions[0].core.pending_count() < PENDING_QUERY_COUNT {
+                    world.query_in_session(0, RequestOptions::default());
+                }
+                world.set_socket_capacity(socket, Some(BYTES_PER_STEP));
+                world.run_for(ms(20));
+            }
+        };
+        run_slow_link(world, 50);
+        for job in 0..2 {
+            world.commit_mutation(leader, accept_job(job, 7));
+            let target = world.checker.newest_cursor.unwrap();
+            // The link needs under 2 s for the pending replies.
+            run_slow_link(world, 200);
+            assert_eq!(
+                world.get_watch_result(watch),
+                Some(Ok(json!(job + 1))),
+                "replies overtake the results"
+            );
+            let stream = world.clients.sessions[0].subscriptions.values().next().unwrap();
+            assert!(stream.is_complete(&world.checker, target), "replies overtake the events");
+        }
+        let gateway = &world.servers[follower].process.as_ref().unwrap().gateway;
+        let blocked_at = gateway.sockets[&gateway.find_connection(socket.id).unwrap()].blocked_at;
+        assert!(blocked_at > Some(world.now - ms(40)), "the connection is not full");
+        world.set_socket_capacity(socket, None);
     });
 }

@@ -83,9 +83,10 @@ fn the_cluster_serves_a_light_load_again_after_an_overload() {
         let other_call = world.mutate_in_session(other_session, Mutation::GetDriver { job: 0 });
         run_light_load(world, ms(5000));
         assert!(has_succeeded(world, (other_session, other_call)), "a call of another procedure starves");
+        let pending_count = count_pending_calls(world);
+        assert!(pending_count > 500, "only {pending_count} calls are pending");
         // A client fails its waiting calls once its retry budget is spent, which can be within these 15 s.
         let sessions = world.clients.sessions.iter();
-        let pending_count = count_pending_calls(world);
         let results = sessions.flat_map(|session| session.replies.values()).map(|reply| &reply.result);
         let succeeded_count = results.clone().filter(|result| result.is_ok()).count();
         let errors = Vec::from_iter(results.filter_map(|result| result.as_ref().err()));

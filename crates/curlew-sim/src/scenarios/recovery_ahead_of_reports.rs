@@ -3,7 +3,7 @@
 
 use curlew_protocol::admin::AdminRequest;
 
-use super::{ms, run_scenario};
+use super::{accept_job, ms, run_scenario};
 use crate::host::{Exit, ThreadKind};
 use crate::network::{Closure, list_routes};
 
@@ -21,6 +21,7 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
         let reason = world.get_node_status(asked).not_ready_reason.as_deref().unwrap();
         assert!(reason.contains("a majority has lost data"), "every member has answered: {reason}");
 
+        let old_cursor = world.checker.newest_cursor;
         world.send_admin_request(
             asked,
             AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
@@ -32,7 +33,15 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
                 [founder, asked].into_iter().any(|host| world.get_node_status(host).writable.is_some());
             assert!(world.checker.count_epochs() == 1 || !is_writable);
         }
+        let call = world.start_mutation(founder, accept_job(0, 1));
+        world.run_for(ms(1000));
+        assert_eq!(world.checker.newest_cursor, old_cursor, "a record has committed without the late member");
+
         world.open_routes(&reports);
+        world.step_until("a record has committed", |world| world.checker.newest_cursor != old_cursor);
+        let members = Vec::from_iter(world.get_node_status(founder).membership.get_members());
+        assert!(members.len() == 3 && members.iter().all(|member| member.is_voter), "{members:?}");
+        assert_eq!(world.wait_for_commit(call), None);
     });
 }
 

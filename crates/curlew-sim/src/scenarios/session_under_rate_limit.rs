@@ -4,6 +4,7 @@
 use super::{ms, run_from_empty};
 use crate::application::Mutation;
 use crate::network::Closure;
+use crate::world::PROGRESS_TIMEOUT;
 
 const CALLS_PER_S: u32 = 8;
 const CALL_COUNT: u32 = 160;
@@ -52,5 +53,21 @@ fn check_commit_rate(max_queued_mutations: usize, expected_per_s: u32) {
             "{committed_count} calls committed, and the rest of the rate must have been shed"
         );
         assert!(committed_count >= SECOND_COUNT * expected_per_s, "{committed_count} calls committed");
+    });
+}
+
+#[test]
+fn a_backlog_that_the_limit_delays_for_over_a_minute_counts_as_progress() {
+    run_from_empty(1, |world| {
+        (world.config.max_requests_per_s, world.config.max_queued_mutations) = (CALLS_PER_S, 1 << 15);
+        world.set_up_cluster();
+        let session = world.add_session(vec![0]);
+        for _ in 0..70 * CALLS_PER_S {
+            world.mutate_in_session(session, Mutation::GetDriver { job: 0 });
+        }
+        let started_at = world.now;
+        world.check_progress();
+        assert!(world.now > started_at + PROGRESS_TIMEOUT);
+        assert!(world.clients.sessions[session].replies.values().all(|reply| reply.cursor.is_some()));
     });
 }
