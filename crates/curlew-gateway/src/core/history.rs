@@ -5,7 +5,7 @@ use std::time::Duration;
 use curlew_protocol::link::{LinkRequest, RequestId};
 use curlew_types::{Event, Gap, Position};
 
-use super::history_queue::HistoryState;
+use super::history_queue::{HistoryState, PAGE_BYTES};
 use super::output::ConnectionId;
 use super::requests::{Requester, measure_rooms};
 use super::schedule::Priority;
@@ -13,8 +13,6 @@ use super::shard::ShardState;
 use super::{access, heartbeats, listeners, outbox};
 use crate::wire::RunEnd;
 
-/// The event data that one page holds.
-const PAGE_BYTES: u32 = 128 << 10;
 /// The frames of one page that are kept. Small events' frames are much larger than their data.
 const MAX_PAGE_FRAME_BYTES: usize = 4 * PAGE_BYTES as usize;
 /// What a page costs of the budget apart from its rooms and events, so that empty pages are limited too.
@@ -69,7 +67,7 @@ pub(super) fn handle_history_page(
 ) {
     let Some(Requester::HistoryReader(connection_id)) = shard.complete_request(id) else { return };
     let data_bytes: usize = events.iter().map(|event| size_of::<Event>() + event.data.0.len()).sum();
-    shard.history.spend_budget(shard.now, data_bytes);
+    shard.history.record_page(shard.now, data_bytes);
     if !finish_history_request(shard, connection_id, id) {
         return;
     }

@@ -203,6 +203,9 @@ impl Core {
     pub fn handle_partial_response(&mut self, now: Duration, link: LinkId) {
         self.shard.upstream.record_partial_response(now, link);
         self.shard.admin_links.renew_link(now, link);
+        if self.shard.stream.get_link() == Some(link) {
+            self.shard.history.record_partial_response(now);
+        }
     }
 
     /// Reports that `link` has closed or could not be opened.

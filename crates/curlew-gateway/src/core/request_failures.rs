@@ -37,7 +37,7 @@ fn fail_matching_requests(
 }
 
 pub(super) fn expire_requests(shard: &mut ShardState) {
-    while let Some(id) = shard.requests.find_expired(shard.now) {
+    while let Some(id) = shard.requests.find_expired(shard.now, shard.history.get_progress_time()) {
         fail_request(shard, id, DisconnectReason::Unreachable);
     }
 }

@@ -126,8 +126,13 @@ impl RequestTable {
             .collect()
     }
 
-    pub fn find_expired(&self, now: Duration) -> Option<RequestId> {
-        let (&id, pending) = self.pending.first_key_value()?;
+    /// Returns a request that has timed out. A page's timeout counts from `history_progress_at` at the earliest,
+    /// because another request for it would only queue behind the first.
+    pub fn find_expired(&self, now: Duration, history_progress_at: Duration) -> Option<RequestId> {
+        let can_pages_expire = now >= history_progress_at + REQUEST_TIMEOUT;
+        let (&id, pending) = self.pending.iter().find(|(_, pending)| {
+            can_pages_expire || !matches!(pending.requester, Requester::HistoryReader(_))
+        })?;
         (now >= pending.created_at + REQUEST_TIMEOUT).then_some(id)
     }
 }

@@ -1,6 +1,6 @@
 //! Links with little capacity, and streams that do not start.
 
-mod known_delays;
+mod delays;
 
 use std::sync::Arc;
 use std::time::Duration;
