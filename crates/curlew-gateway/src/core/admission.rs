@@ -123,6 +123,7 @@ fn open_connection(
         needs_branch: false,
         call_count: 0,
         answered_at: Duration::ZERO,
+        has_unsent_reply: false,
         is_revoked: false,
         heard_at: now,
         stalled_since: None,
@@ -178,6 +179,10 @@ pub(super) fn welcome_connection(shard: &mut ShardState, id: ConnectionId) {
     else {
         return;
     };
+    // The drain began after its admission. It would get no advice, and be closed while it sends its first calls.
+    if shard.moves.is_draining() {
+        return closing::disconnect(shard, id, DisconnectReason::ShuttingDown);
+    }
     if let Some(epoch) = connection.previous_epoch.filter(|epoch| *epoch != frontier.epoch) {
         let lineage = shard.upstream.get_lineage().filter(|lineage| lineage.epoch == frontier.epoch);
         match lineage.map(|lineage| lineage.check_epoch(epoch)) {

@@ -38,7 +38,7 @@ pub(super) fn close_if_drained(shard: &mut ShardState, id: ConnectionId) {
     }
     if connection.is_revoked {
         close_with_error(shard, id, CallError::from_revocation(), CloseCode::Policy);
-    } else if connection.is_draining(shard.now) {
+    } else if connection.is_draining(shard.now) && !connection.has_messages_behind_refresh() {
         disconnect(shard, id, DisconnectReason::ShuttingDown);
     }
 }

@@ -64,6 +64,8 @@ pub(super) struct Connection {
     pub call_count: u32,
     /// When a call of it was last answered.
     pub answered_at: Duration,
+    /// Whether a call of it has been answered since its outbox was last empty.
+    pub has_unsent_reply: bool,
     /// Whether its token is revoked, and it stays open only until its calls are answered.
     pub is_revoked: bool,
     /// When it was opened until `hello` arrives, and then when it last sent anything.
@@ -101,6 +103,13 @@ impl Connection {
         !matches!(self.pending_token.as_deref(), None | Some(PendingToken::DistantIssueTime(..)))
             || self.phase == Phase::AwaitingStream
             || self.suspension.is_some()
+    }
+
+    /// Returns whether messages wait only for the checks of a new token, which end within a timeout.
+    pub fn has_messages_behind_refresh(&self) -> bool {
+        self.phase == Phase::Open
+            && self.deferred_messages.is_some()
+            && (self.suspension.is_none() || self.pending_token.is_some())
     }
 
     /// Returns the identity that replaces `identity` if a node finds no revocation of it.

@@ -11,6 +11,8 @@ use crate::wire::Format;
 
 /// How long a stalled connection delays a drain.
 const DRAIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same if it awaits a reply. A socket that is read at 10 KB/s accepts bytes only every few seconds.
+const DRAIN_REPLY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns when a connection that gets a heartbeat now needs the next. That is slightly after the next
 /// ping of an idle client, whose answer then takes its place. Many connections share each such time.
@@ -44,7 +46,11 @@ pub(super) fn update_timer(shard: &mut ShardState, id: ConnectionId) {
 }
 
 pub(super) fn get_stall_deadline(shard: &ShardState, connection: &Connection) -> Option<Duration> {
-    let max_timeout = if shard.moves.is_draining() { DRAIN_STALL_TIMEOUT } else { Duration::MAX };
+    let max_timeout = match shard.moves.is_draining() {
+        false => Duration::MAX,
+        true if connection.call_count > 0 || connection.has_unsent_reply => DRAIN_REPLY_STALL_TIMEOUT,
+        true => DRAIN_STALL_TIMEOUT,
+    };
     let timeout = shard.config.stall_timeout.min(max_timeout);
     Some(connection.stalled_since? + timeout)
 }

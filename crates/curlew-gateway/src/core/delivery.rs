@@ -172,6 +172,7 @@ fn flush_connection(
     let connection = &mut shard.connections[id];
     let is_closing = connection.phase == Phase::Closing;
     let is_drained = is_written && connection.outbox.is_empty();
+    connection.has_unsent_reply &= !connection.outbox.is_empty();
     if is_lent {
         assert!(thread != WriteThread::Shard, "a write for the shard's thread was lent to another");
         let priority = (is_closing || !is_drained).then_some(Priority::Backlog);

@@ -357,7 +357,7 @@ pub(super) fn handle_deferred_messages(shard: &mut ShardState, id: ConnectionId)
     {
         let Some((encoding, bytes)) = deferred.pop_message() else {
             connection.deferred_messages = None;
-            return;
+            return closing::close_if_drained(shard, id);
         };
         handle_data(shard, id, encoding, &bytes);
     }

@@ -98,7 +98,7 @@ pub(super) fn deliver_answers(shard: &mut ShardState) {
         };
         if let Some(connection) = shard.connections.get_mut(connection_id) {
             connection.call_count -= 1;
-            connection.answered_at = shard.now;
+            (connection.answered_at, connection.has_unsent_reply) = (shard.now, true);
             send_reply_within_limits(shard, (connection_id, frame_id), result, cursor, is_query);
             if let Some(cursor) = cursor.filter(|_| !is_query) {
                 shard.watches.record_reply(shard.now, connection_id, cursor.position.seq);

@@ -4,6 +4,7 @@
 mod binding;
 mod client;
 mod crashes;
+mod drains;
 mod freshness;
 mod hidden_events;
 mod hot_rooms;

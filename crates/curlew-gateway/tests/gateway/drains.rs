@@ -1,0 +1,85 @@
+//! A drain answers every call that the gateway has accepted.
+
+use std::time::Duration;
+
+use curlew_gateway::Topology;
+use curlew_protocol::frame::{ClientFrame, ServerFrame};
+
+use crate::model::{create_config, mint_token};
+use crate::simulation::{START_UNIX_TIME_MS, Simulation};
+
+fn create_token() -> String {
+    mint_token("ann", &[], START_UNIX_TIME_MS, Duration::from_secs(3_600))
+}
+
+fn start_simulation(seed: u64) -> Simulation {
+    let mut simulation = Simulation::new(create_config(Topology::Embedded), seed);
+    simulation.run_for_ms(200);
+    simulation.add_client(Some(create_token()));
+    simulation.read_transcript(0, 100);
+    simulation
+}
+
+#[test]
+fn a_client_whose_hello_is_being_checked_when_a_drain_begins_is_advised_or_never_welcomed() {
+    for seed in 0..10 {
+        let mut simulation = start_simulation(seed);
+        // They spread the drain over 50 ms, which is longer than the check.
+        (0..100).for_each(|_| _ = simulation.add_client(None));
+        simulation.clients[0].features.moves = true;
+        simulation.reconnect(0, Some(create_token()));
+        simulation.core.begin_drain(simulation.now);
+        simulation.run_for_ms(200);
+        let frames = &simulation.clients[0].frames;
+        assert!(
+            matches!(frames[..], [ServerFrame::Unavailable { .. }] | [.., ServerFrame::Move { .. }]),
+            "seed {seed}: {frames:?}"
+        );
+    }
+}
+
+#[test]
+fn a_drain_answers_the_calls_that_wait_for_the_check_of_a_new_token() {
+    let mut simulation = start_simulation(1);
+    simulation.cluster.nodes[0].is_busy = true;
+    simulation.send(0, ClientFrame::Authenticate { token: create_token() });
+    (0..2).for_each(|_| simulation.call_emit(0, "a"));
+    simulation.core.begin_drain(simulation.now);
+    assert_eq!(simulation.read_transcript(0, 100), [""; 0]);
+    simulation.cluster.nodes[0].is_busy = false;
+    let mut transcript = simulation.read_transcript(0, 100);
+    transcript.retain(|line| line != "authenticated");
+    assert_eq!(transcript, ["error unavailable", "error unavailable", "unavailable shutting_down"]);
+    assert!(simulation.core.is_idle());
+}
+
+#[test]
+fn a_drain_waits_for_a_slow_reader_of_a_reply() {
+    let mut simulation = start_simulation(1);
+    simulation.set_capacity(0, 0);
+    simulation.call_emit(0, "a");
+    simulation.core.begin_drain(simulation.now);
+    for capacity_bytes in [10, usize::MAX] {
+        simulation.run_for_ms(4_000);
+        simulation.set_capacity(0, capacity_bytes);
+    }
+    assert_eq!(simulation.read_transcript(0, 10), ["result 1", "unavailable shutting_down"]);
+}
+
+#[test]
+fn a_stalled_client_delays_a_drain_by_1_s_or_by_10_s_if_it_awaits_a_reply() {
+    for (awaits_reply, timeout_ms) in [(false, 1_000), (true, 10_000)] {
+        let mut simulation = start_simulation(1);
+        simulation.call_emit(0, "a");
+        assert_eq!(simulation.read_transcript(0, 100), ["result 1"]);
+        simulation.set_capacity(0, 0);
+        if awaits_reply {
+            simulation.call_emit(0, "a");
+        }
+        simulation.core.begin_drain(simulation.now);
+        simulation.run_for_ms(timeout_ms - 100);
+        assert!(!simulation.core.is_idle());
+        simulation.run_for_ms(200);
+        assert!(simulation.core.is_idle());
+    }
+}
