@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_protocol::link::UnavailableReason;
+use curlew_protocol::link::{STATUS_INTERVAL_MS, UnavailableReason};
 
 use crate::core::output::DisconnectReason;
 
@@ -11,12 +11,19 @@ use crate::core::output::DisconnectReason;
 const STATED_OUTAGE_GRACE: Duration = Duration::from_millis(600);
 /// How long clients wait for a switch while no node answers.
 pub(super) const SILENT_OUTAGE_GRACE: Duration = Duration::from_millis(1500);
+/// A pause extends that for listeners only to this, because they must be told within 2 s.
+const MAX_SILENT_OUTAGE: Duration = Duration::from_millis(1900);
+/// How long a node that runs takes to be heard after a pause: three intervals between its statuses.
+const PAUSE_RECOVERY_TIME: Duration = Duration::from_millis(3 * STATUS_INTERVAL_MS);
 
 pub(super) struct Availability {
     /// When a node last said that it serves.
     served_at: Duration,
     /// When a node last said that it is in touch with a majority.
     in_majority_at: Duration,
+    /// When listeners are told that no node answers, even after a pause. A pause that leaves no time to hear the
+    /// nodes before it removes it: the links may have timed out, and the notice would only disconnect everybody.
+    notice_deadline: Option<Duration>,
 }
 
 /// Why clients are refused, if they are.
@@ -29,7 +36,7 @@ pub(in crate::core) struct Refusals {
 
 impl Availability {
     pub fn new(now: Duration) -> Self {
-        Self { served_at: now, in_majority_at: now }
+        Self { served_at: now, in_majority_at: now, notice_deadline: None }
     }
 
     pub fn record_status(&mut self, now: Duration, unavailable: Option<UnavailableReason>) {
@@ -37,7 +44,7 @@ impl Availability {
             self.served_at = now;
         }
         if matches!(unavailable, None | Some(UnavailableReason::CatchingUp)) {
-            self.in_majority_at = now;
+            (self.in_majority_at, self.notice_deadline) = (now, Some(now + MAX_SILENT_OUTAGE));
         }
     }
 
@@ -45,6 +52,7 @@ impl Availability {
     pub fn discount_pause(&mut self, now: Duration, pause: Duration) {
         self.served_at = (self.served_at + pause).min(now);
         self.in_majority_at = (self.in_majority_at + pause).min(now);
+        self.notice_deadline.take_if(|deadline| now + PAUSE_RECOVERY_TIME > *deadline);
     }
 
     /// `stated_reason` is why some node has lately said that it does not serve.
@@ -56,6 +64,12 @@ impl Availability {
                 .map(DisconnectReason::from)
                 .or(has_timed_out.then_some(DisconnectReason::Unreachable))
         };
-        Refusals { calls: get_refusal(self.served_at), listeners: get_refusal(self.in_majority_at) }
+        let is_notice_due =
+            stated_reason.is_none() && self.notice_deadline.is_some_and(|deadline| now >= deadline);
+        let notice = is_notice_due.then_some(DisconnectReason::Unreachable);
+        Refusals {
+            calls: get_refusal(self.served_at).or(notice),
+            listeners: get_refusal(self.in_majority_at).or(notice),
+        }
     }
 }

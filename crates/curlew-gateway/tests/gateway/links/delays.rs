@@ -136,17 +136,32 @@ fn a_page_is_requested_again_only_if_its_link_delivers_no_part_of_it() {
     assert_eq!(resumes.simulation.cluster.history_page_count, 2 * request_count);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a pause postpones the notice")]
-fn listeners_are_told_of_silent_nodes_within_2_s_across_a_pause() {
+/// Returns a gateway with one listener, just after a pause of `pause_ms` at whose start its node fell silent.
+fn pause_beside_silent_node(pause_ms: u64) -> Simulation {
     let mut simulation = start_simulation();
     simulation.add_client(None);
     simulation.join(0, &["a"]);
     assert_eq!(simulation.read_transcript(0, 100), ["joined 0"]);
     simulation.cluster.nodes[0].is_silent = true;
-    simulation.now += Duration::from_millis(1_200);
-    let timely_notices = simulation.read_transcript(0, 800);
-    let late_notices = simulation.read_transcript(0, 5_000);
-    assert_eq!([&timely_notices[..], &late_notices].concat(), ["unavailable unreachable"]);
-    assert!(late_notices.is_empty(), "known issue: a pause postpones the notice");
+    simulation.now += Duration::from_millis(pause_ms);
+    simulation
+}
+
+#[test]
+fn listeners_are_told_of_silent_nodes_within_2_s_across_a_pause() {
+    for pause_ms in (0..=1_400).step_by(200) {
+        let mut simulation = pause_beside_silent_node(pause_ms);
+        let notices = simulation.read_transcript(0, 2_000 - pause_ms);
+        assert_eq!(notices, ["unavailable unreachable"], "a pause of {pause_ms} ms");
+    }
+}
+
+#[test]
+fn listeners_stay_if_their_node_is_heard_soon_after_a_pause_of_any_length() {
+    for pause_ms in (0..=4_000).step_by(100) {
+        let mut simulation = pause_beside_silent_node(pause_ms);
+        simulation.run_for_ms(190);
+        simulation.cluster.nodes[0].is_silent = false;
+        assert_eq!(simulation.read_transcript(0, 3_000), [""; 0], "a pause of {pause_ms} ms");
+    }
 }
