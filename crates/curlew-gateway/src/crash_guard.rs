@@ -24,6 +24,7 @@ pub trait CrashRegistry: Send + Sync {
 pub struct CrashGuard(Option<&'static dyn CrashRegistry>);
 
 /// The registry and the id of an input that is not blamed, if it has an id.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct AdmittedInput(Option<(&'static dyn CrashRegistry, u64)>);
 
 /// Unlike xxh3's own hasher, it has no buffers to initialize for each frame.
@@ -56,6 +57,15 @@ impl CrashGuard {
             return Err(CallError::system(SystemCode::Unavailable, message).into_unknown());
         }
         Ok(AdmittedInput(Some((registry, hasher.finish()))))
+    }
+
+    /// Returns the input that this thread handles, so that its later work can run under the same id.
+    pub(crate) fn get_running_input(&self) -> AdmittedInput {
+        AdmittedInput(self.0.and_then(|registry| {
+            let id = registry.replace_running_input(None)?;
+            registry.replace_running_input(Some(id));
+            Some((registry, id))
+        }))
     }
 }
 

@@ -23,7 +23,15 @@ const HEALTHY_TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS
 /// A tick that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
-pub(super) fn handle_link_response(
+pub(super) fn handle_link_response(shard: &mut ShardState, now: Duration, link: LinkId, response: LinkResponse) {
+    let input = match response {
+        LinkResponse::Reply { id, .. } => shard.calls.get_input(id),
+        _ => None,
+    };
+    input.unwrap_or_default().run(|| dispatch_link_response(shard, now, link, response))
+}
+
+fn dispatch_link_response(
     shard: &mut ShardState,
     now: Duration,
     link: LinkId,

@@ -22,6 +22,7 @@ use super::write_batch::WriteBatch;
 use crate::core::{
     ConnectionId, EventStreamRequest, HttpCallOptions, LinkId, REQUEST_OVERHEAD_BYTES, WatchStreamRequest,
 };
+use crate::crash_guard::AdmittedInput;
 use crate::input_pool::{InputPool, Reservation};
 use crate::rate_limits::Caller;
 use crate::response::{measure_error, measure_result};
@@ -67,7 +68,7 @@ pub(super) type AdminResponder = oneshot::Sender<Result<String, CallError>>;
 pub(super) enum ShardMessage {
     Connection(NewConnection),
     /// The call comes with its `traceparent`.
-    Call(Call, HttpCallOptions, Arc<InputAge>, CallResponder),
+    Call(Call, HttpCallOptions, Arc<InputAge>, AdmittedInput, CallResponder),
     /// With the time at which the request's age was last checked.
     Admin(Arc<Auth>, AdminRequest, ClockReading, AdminResponder),
     CheckRevocation(Arc<Auth>, AdminResponder),

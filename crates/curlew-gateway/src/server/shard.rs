@@ -227,9 +227,9 @@ impl Shard {
     fn handle_message(&mut self, now: Duration, message: ShardMessage, writer: &mut Writer) {
         match message {
             ShardMessage::Connection(connection) => self.add_connection(now, connection),
-            ShardMessage::Call(call, options, input_age, responder) => {
-                self.call_responders
-                    .insert(self.core.start_call_with_options(now, call, options), (input_age, responder));
+            ShardMessage::Call(call, options, input_age, input, responder) => {
+                let id = input.run(|| self.core.start_call_with_options(now, call, options));
+                self.call_responders.insert(id, (input_age, responder));
             }
             // Its caller may have given up, and repeated it elsewhere.
             ShardMessage::Admin(_, request, checked_at, responder)

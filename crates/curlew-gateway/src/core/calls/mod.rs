@@ -27,6 +27,7 @@ use self::sessions::{SessionOrder, get_session_keys};
 use super::output::ConnectionId;
 use super::output::{DisconnectReason, LinkId};
 use super::requests::{REQUEST_OVERHEAD_BYTES, REQUEST_TIMEOUT};
+use crate::crash_guard::AdmittedInput;
 
 /// How long after its arrival a call may be sent. Nodes rely on it to deduplicate generated ids.
 const RESEND_WINDOW: Duration = Duration::from_millis(CALL_TIMEOUT_MS);
@@ -63,6 +64,8 @@ pub(super) struct CallSource {
     /// See [`batches`].
     pub is_sequential: bool,
     pub http_options: Option<HttpCallOptions>,
+    /// The frame or the HTTP request, which a crash in the call's answer blames.
+    pub input: AdmittedInput,
 }
 
 /// The optional headers of an HTTP call.
@@ -88,6 +91,7 @@ struct PendingCall {
     /// socket buffer, and can run once the cause of a refusal has ended, so no node can rule it out.
     may_have_other_request: bool,
     trace: CallTrace,
+    input: AdmittedInput,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -151,6 +155,11 @@ impl CallTable {
         self.pending.contains_key(&id)
     }
 
+    /// Returns the input that brought call `id`, if it is pending.
+    pub fn get_input(&self, id: RequestId) -> Option<AdmittedInput> {
+        self.pending.get(&id).map(|pending| pending.input)
+    }
+
     /// Sets the least time between two batches on `link`.
     pub fn set_link_interval(&mut self, link: LinkId, interval: Duration) {
         self.batches.set_interval(link, interval);
@@ -176,7 +185,7 @@ impl CallTable {
         now: Duration,
         id: RequestId,
         call: Call,
-        CallSource { frame, is_sequential, http_options }: CallSource,
+        CallSource { frame, is_sequential, http_options, input }: CallSource,
         refusal: Option<CallError>,
     ) {
         self.now = now;
@@ -199,6 +208,7 @@ impl CallTable {
             may_have_run: false,
             may_have_other_request: has_key && !is_only_attempt,
             trace: CallTrace { traceparent, ..CallTrace::default() },
+            input,
         };
         self.size_bytes += pending.size_bytes();
         self.pending.insert(id, Box::new(pending));
