@@ -114,7 +114,10 @@ pub(super) fn remove_connection(shard: &mut ShardState, id: ConnectionId) {
 /// Ends connection `id`, whose token is invalid or could not be checked. A suspended one may replace a token
 /// that has expired behind its large message.
 pub(super) fn refuse_token(shard: &mut ShardState, id: ConnectionId, error: CallError) {
-    if shard.connections[id].suspension.is_some() && error.system_code() == Some(SystemCode::TokenExpired) {
+    if let Some(suspension) = &mut shard.connections[id].suspension
+        && error.system_code() == Some(SystemCode::TokenExpired)
+    {
+        suspension.token_due_ms = shard.upstream.get_cluster_time_ms(shard.now);
         return outbox::send_frame(shard, id, &ServerFrame::Progress { needs_token: true });
     }
     match DisconnectReason::from_token_error(&error) {

@@ -23,7 +23,12 @@ const HEALTHY_TICK_INTERVAL: Duration = Duration::from_millis(STATUS_INTERVAL_MS
 /// A tick that is this late shows that the process was paused.
 const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
-pub(super) fn handle_link_response(shard: &mut ShardState, now: Duration, link: LinkId, response: LinkResponse) {
+pub(super) fn handle_link_response(
+    shard: &mut ShardState,
+    now: Duration,
+    link: LinkId,
+    response: LinkResponse,
+) {
     let input = match response {
         LinkResponse::Reply { id, .. } => shard.calls.get_input(id),
         _ => None,
@@ -31,12 +36,7 @@ pub(super) fn handle_link_response(shard: &mut ShardState, now: Duration, link: 
     input.unwrap_or_default().run(|| dispatch_link_response(shard, now, link, response))
 }
 
-fn dispatch_link_response(
-    shard: &mut ShardState,
-    now: Duration,
-    link: LinkId,
-    mut response: LinkResponse,
-) {
+fn dispatch_link_response(shard: &mut ShardState, now: Duration, link: LinkId, mut response: LinkResponse) {
     shard.now = now;
     if shard.admin_links.contains(link) {
         return shard.admin_links.handle_response(now, link, response, &shard.upstream, &mut shard.outputs);

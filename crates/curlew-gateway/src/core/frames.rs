@@ -50,9 +50,8 @@ pub(super) fn handle_bytes(shard: &mut ShardState, now: Duration, id: Connection
     let mut reader = std::mem::take(&mut shard.connections[id].reader);
     if let Some(suspension) = &mut shard.connections[id].suspension {
         let elapsed = now.saturating_sub(std::mem::replace(&mut suspension.input_at, now));
-        if reader.get_buffered_bytes() > 0 {
-            suspension.deadline += elapsed;
-        }
+        suspension.idle_time = if reader.get_buffered_bytes() > 0 { Duration::ZERO } else { elapsed };
+        suspension.deadline += elapsed - suspension.idle_time;
     }
     let result = reader.read(bytes, |message| handle_message(shard, id, message));
     if let Err(error) = result {
@@ -68,8 +67,12 @@ pub(super) fn handle_bytes(shard: &mut ShardState, now: Duration, id: Connection
         reader.get_buffered_bytes(),
         identify_caller,
     ) {
+        let min_bytes = if connection.suspension.is_some() { 1 } else { MIN_PROGRESS_BYTES };
+        let is_incomplete = reader.get_buffered_bytes() >= min_bytes;
         connection.reader = reader;
-        report_progress(shard, id);
+        if is_incomplete {
+            report_progress(shard, id);
+        }
         small_buffers::enforce_small_buffer_limits(shard);
     } else {
         closing::disconnect(shard, id, DisconnectReason::Overloaded);
@@ -80,11 +83,7 @@ pub(super) fn handle_bytes(shard: &mut ShardState, now: Duration, id: Connection
 /// A suspended connection gets no replies, so there the same holds for a backlog of small messages.
 fn report_progress(shard: &mut ShardState, id: ConnectionId) {
     let connection = &mut shard.connections[id];
-    let min_bytes = if connection.suspension.is_some() { 1 } else { MIN_PROGRESS_BYTES };
-    if connection.reader.get_buffered_bytes() >= min_bytes
-        && connection.features.progress
-        && connection.phase == Phase::Open
-        && shard.now >= connection.progress_at
+    if connection.features.progress && connection.phase == Phase::Open && shard.now >= connection.progress_at
     {
         connection.progress_at = shard.now + PROGRESS_INTERVAL;
         outbox::send_frame(shard, id, &ServerFrame::Progress { needs_token: false });
@@ -148,14 +147,49 @@ fn handle_data(shard: &mut ShardState, id: ConnectionId, encoding: Encoding, byt
     if connection.is_deferring_messages()
         && !(connection.phase == Phase::Open && (is_ping() || is_awaited_token()))
     {
-        return defer_message(shard, id, encoding, bytes);
+        defer_message(shard, id, encoding, bytes);
+        return check_backlog_age(shard, id, encoding, bytes);
     }
+    let frame = decode_message(shard, id, encoding, bytes);
+    handle_decoded_frame(shard, id, encoding, frame);
+}
+
+fn decode_message(
+    shard: &ShardState,
+    id: ConnectionId,
+    encoding: Encoding,
+    bytes: &[u8],
+) -> Result<ClientFrame, CallError> {
+    let connection = &shard.connections[id];
     let decode_frame =
         || decode_client_frame(encoding, bytes).map_err(|error| create_malformed_error(error.to_string()));
     let content =
         (bytes.len() > MAX_COMMON_MESSAGE_BYTES).then_some((&connection.identity.auth.subject, bytes));
-    let frame = shard.config.crash_guard.admit_input(content).and_then(|input| input.run(decode_frame));
-    handle_decoded_frame(shard, id, encoding, frame);
+    shard.config.crash_guard.admit_input(content).and_then(|input| input.run(decode_frame))
+}
+
+/// Decides by a deferred mutation's `first_sent_ms` whether connection `id`, if it is suspended, may have a token
+/// behind it. A mutation from before the token was due is part of a backlog, even if it arrives whole. A much later one
+/// shows that the client had no token to send in time.
+fn check_backlog_age(shard: &mut ShardState, id: ConnectionId, encoding: Encoding, bytes: &[u8]) {
+    let connection = &shard.connections[id];
+    if connection.suspension.is_none()
+        || connection.pending_token.is_some()
+        || connection.phase != Phase::Open
+    {
+        return;
+    }
+    let Ok(ClientFrame::Mutate { first_sent_ms, .. }) = decode_message(shard, id, encoding, bytes) else {
+        return;
+    };
+    let Some(suspension) = &mut shard.connections[id].suspension else { return };
+    let lateness = Duration::from_millis(first_sent_ms.saturating_sub(suspension.token_due_ms));
+    if lateness.is_zero() {
+        suspension.deadline += std::mem::take(&mut suspension.idle_time);
+        report_progress(shard, id);
+    } else if lateness > shard.config.hello_timeout {
+        closing::close_with_error(shard, id, create_expiry_error(), CloseCode::Policy);
+    }
 }
 
 fn handle_decoded_frame(

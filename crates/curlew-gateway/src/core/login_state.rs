@@ -68,6 +68,10 @@ pub(super) struct Suspension {
     pub deadline: Duration,
     /// When its bytes last arrived, or else when it began.
     pub input_at: Duration,
+    /// The time between messages before those bytes. It also postpones the deadline if they prove to be a backlog.
+    pub idle_time: Duration,
+    /// The cluster time at which the client last needed a token: at the expiry, or at `needsToken`.
+    pub token_due_ms: u64,
 }
 
 #[derive(Default)]

@@ -59,7 +59,13 @@ pub(super) fn handle_token_deadline(shard: &mut ShardState, id: ConnectionId) {
             let since = (connection.get_recheck_start())
                 .or(connection.get_refresh().map(|(_, since)| since))
                 .unwrap_or(frontier.position);
-            connection.suspension = Some(Box::new(Suspension { since, deadline, input_at: shard.now }));
+            connection.suspension = Some(Box::new(Suspension {
+                since,
+                deadline,
+                input_at: shard.now,
+                idle_time: Duration::ZERO,
+                token_due_ms: shard.upstream.get_cluster_time_ms(shard.now),
+            }));
             operations::interrupt_operation(shard, id);
         }
         None => closing::close_with_error(shard, id, create_expiry_error(), CloseCode::Policy),

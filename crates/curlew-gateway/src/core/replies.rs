@@ -48,7 +48,12 @@ pub(super) fn submit_call(
         .err();
     let is_sequential = frame
         .is_none_or(|(connection, _)| shard.now < shard.connections[connection].answered_at + SEQUENTIAL_GAP);
-    let source = CallSource { frame, is_sequential, http_options, input: shard.config.crash_guard.get_running_input() };
+    let source = CallSource {
+        frame,
+        is_sequential,
+        http_options,
+        input: shard.config.crash_guard.get_running_input(),
+    };
     shard.calls.submit_call(shard.now, id, call, source, refusal);
     deliver_answers(shard);
     id

@@ -140,7 +140,13 @@ impl Router {
         let (pool, caller) = (self.response_pool.clone(), Caller::identify(&call.auth, client.address));
         let create_message = |sender| {
             let responder = CallResponder { sender, pool, caller };
-            ShardMessage::Call(call, options, Arc::clone(input_age), self.crash_guard.get_running_input(), responder)
+            ShardMessage::Call(
+                call,
+                options,
+                Arc::clone(input_age),
+                self.crash_guard.get_running_input(),
+                responder,
+            )
         };
         let (result, cursor, _reservation) = self.get_mailbox(client).request(create_message).await;
         (result, cursor)

@@ -12,7 +12,7 @@ use curlew_gateway::{GatewayConfig, TokenAuthority, TokenVerifier, Topology};
 use curlew_protocol::access::{AccessResponse, AccessVerdict};
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
 use curlew_protocol::link::{Call, CallMode, LinkResponse};
-use curlew_types::{Arguments, CallError, CallId, ClusterSecret, Dialect, Epoch, Payload};
+use curlew_types::{Arguments, CallError, CallId, ClusterSecret, Dialect, Epoch, Payload, SessionId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::json;
@@ -492,36 +492,69 @@ fn refresh_that_loses_a_room_first_delivers_its_earlier_events() {
     assert_eq!(simulation.read_transcript(0, 300), expected);
 }
 
-#[test]
-#[should_panic(expected = "known issue: small calls between an upload and its new token get no progress")]
-fn small_calls_between_an_upload_and_its_new_token_get_progress_and_run() {
-    let mut simulation = upload_past_expiry();
-    let args = Payload::from_value(&json!({ "text": "x".repeat(1_000) })).unwrap();
+/// Returns a call of 1 KB: a mutation that the client sent at `first_sent_ms`, or without that a query.
+fn create_small_call(simulation: &Simulation, id: u64, first_sent_ms: Option<u64>) -> ClientFrame {
+    let args = Payload::from_value(&json!({ "room": "a", "text": "x".repeat(1_000) })).unwrap();
+    let (session, epoch) = (SessionId(0), simulation.cluster.epoch);
+    match first_sent_ms {
+        Some(first_sent_ms) => ClientFrame::Mutate {
+            id,
+            name: "emit".into(),
+            args,
+            session,
+            epoch,
+            first_sent_ms,
+            previous: 0,
+            lowest: 1,
+        },
+        None => ClientFrame::Query { id, name: "readSeq".into(), args, after: None },
+    }
+}
+
+/// Sends 60 calls that each arrive whole, over 30 s, and then a new token. Returns whether each call got `progress`.
+fn run_whole_calls_before_token(mut simulation: Simulation, first_sent_ms: Option<u64>) -> bool {
     for id in 10..70 {
-        simulation.send_bytes(
-            0,
-            &ClientFrame::Query { id, name: "readSeq".into(), args: args.clone(), after: None },
-        );
+        simulation.send_bytes(0, &create_small_call(&simulation, id, first_sent_ms));
         simulation.run_for_ms(500);
-        assert!(
-            simulation.clients[0].frames.contains(&ServerFrame::Progress { needs_token: false }),
-            "known issue: small calls between an upload and its new token get no progress"
-        );
+        if !simulation.clients[0].frames.contains(&ServerFrame::Progress { needs_token: false }) {
+            return false;
+        }
         assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
     }
     let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR);
     simulation.send_bytes(0, &ClientFrame::Authenticate { token });
-    assert_eq!(simulation.read_transcript(0, 100).iter().filter(|line| *line == "result 1").count(), 61);
+    assert_eq!(
+        simulation.read_transcript(0, 100).iter().filter(|line| line.starts_with("result")).count(),
+        61
+    );
+    true
+}
+
+#[test]
+fn small_calls_between_an_upload_and_its_new_token_get_progress_and_run() {
+    assert!(run_whole_calls_before_token(upload_past_expiry(), Some(START_UNIX_TIME_MS + 500)));
+
+    // These were sent long after the expiry, behind a token that has expired in the queue.
+    let mut simulation = upload_past_expiry();
+    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, Duration::from_secs(4));
+    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+    assert_eq!(simulation.read_transcript(0, 100), ["needs token"]);
+    assert!(run_whole_calls_before_token(simulation, Some(START_UNIX_TIME_MS + 25_000)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: small queries between an upload and its new token get no progress")]
+fn small_queries_between_an_upload_and_its_new_token_get_progress_and_run() {
+    assert!(
+        run_whole_calls_before_token(upload_past_expiry(), None),
+        "known issue: small queries between an upload and its new token get no progress"
+    );
 }
 
 /// Sends 60 small calls without a pause, over more than 20 s.
-fn send_backlog(simulation: &mut Simulation) {
-    let args = Payload::from_value(&json!({ "text": "x".repeat(1_000) })).unwrap();
-    let mut backlog = Vec::new();
-    for id in 10..70 {
-        let query = ClientFrame::Query { id, name: "readSeq".into(), args: args.clone(), after: None };
-        backlog.extend(simulation.encode_message(0, &query));
-    }
+fn send_backlog(simulation: &mut Simulation, first_sent_ms: Option<u64>) {
+    let encode_call = |id| simulation.encode_message(0, &create_small_call(simulation, id, first_sent_ms));
+    let mut backlog = Vec::from_iter((10..70).flat_map(encode_call));
     // The segments of a backlog do not end with its messages.
     for segment in backlog.chunks_mut(1_460) {
         simulation.run_for_ms(500);
@@ -530,28 +563,40 @@ fn send_backlog(simulation: &mut Simulation) {
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: calls that fill the link keep a connection without a token suspended"
-)]
 fn calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended() {
     let mut simulation = upload_past_expiry();
-    (0..6).for_each(|_| send_backlog(&mut simulation));
+    send_backlog(&mut simulation, Some(START_UNIX_TIME_MS + 13_000));
+    assert_eq!(simulation.read_transcript(0, 0), ["closed token_expired"]);
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: queries that fill the link keep a connection without a token suspended"
+)]
+fn queries_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended() {
+    let mut simulation = upload_past_expiry();
+    (0..6).for_each(|_| send_backlog(&mut simulation, None));
     assert!(
         simulation.read_transcript(0, 0) == ["closed token_expired"],
-        "known issue: calls that fill the link keep a connection without a token suspended"
+        "known issue: queries that fill the link keep a connection without a token suspended"
     );
 }
 
 #[test]
 fn a_backlog_of_small_calls_between_an_upload_and_its_new_token_gets_progress_and_runs() {
-    let mut simulation = upload_past_expiry();
-    send_backlog(&mut simulation);
-    let is_progress = |frame: &&ServerFrame| **frame == ServerFrame::Progress { needs_token: false };
-    assert!(simulation.clients[0].frames.iter().filter(is_progress).count() >= 40);
-    assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
-    let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR);
-    simulation.send_bytes(0, &ClientFrame::Authenticate { token });
-    assert_eq!(simulation.read_transcript(0, 100).iter().filter(|line| *line == "result 1").count(), 61);
+    // The last are from a client whose provider answered 9 s after the expiry.
+    for first_sent_ms in [None, Some(START_UNIX_TIME_MS), Some(START_UNIX_TIME_MS + 11_000)] {
+        let mut simulation = upload_past_expiry();
+        send_backlog(&mut simulation, first_sent_ms);
+        let is_progress = |frame: &&ServerFrame| **frame == ServerFrame::Progress { needs_token: false };
+        assert!(simulation.clients[0].frames.iter().filter(is_progress).count() >= 40);
+        assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
+        let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, HOUR);
+        simulation.send_bytes(0, &ClientFrame::Authenticate { token });
+        let is_result =
+            |line: &&String| *line == "result 1" || (first_sent_ms.is_some() && line.starts_with("result"));
+        assert_eq!(simulation.read_transcript(0, 100).iter().filter(is_result).count(), 61);
+    }
 }
 
 #[test]

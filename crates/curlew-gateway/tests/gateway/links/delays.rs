@@ -118,7 +118,8 @@ fn large_pages_delay_the_other_traffic_of_a_slow_link_by_about_a_second() {
 fn large_pages_fill_a_fast_link_and_small_ones_are_not_limited_by_a_long_round_trip() {
     for (event_bytes, round_trip_ms) in [(2_500, 80), (0, 900)] {
         let mut resumes = Resumes::start(event_bytes);
-        let in_flight_counts = Vec::from_iter((0..6).map(|_| resumes.deliver_pages(round_trip_ms, usize::MAX)));
+        let in_flight_counts =
+            Vec::from_iter((0..6).map(|_| resumes.deliver_pages(round_trip_ms, usize::MAX)));
         assert_eq!(in_flight_counts.last(), Some(&64), "{event_bytes} bytes: {in_flight_counts:?}");
     }
 }
