@@ -52,6 +52,10 @@ The costs: `verify` takes twice as long and pins its version for that time. A no
 
 Tests: `crashes` in `curlew-gateway`, `crash_report` in `curlew-node`, `a_verification_does_not_hash_again_after_a_crash_in_its_hash` and `router::verification` in `curlew-replica`.
 
+**The answer to a call** had no id at first, although a retry gets the same answer. A pending call now keeps the id of its frame or HTTP request, and the shard unpacks and encodes the reply under it. The shard also takes an
+HTTP call under that id. It costs 24 bytes for each pending call, and one more lookup for each reply. Tests: `the_answer_to_a_call_is_handled_as_an_input_that_a_crash_blames`, which was expected to fail before, and
+`a_shard_handles_an_http_call_and_its_answer_under_the_id_of_the_request`.
+
 ## The search for a call's outcome
 
 A model review of the journal noted that this search had no id since it was batched, and that it preceded the check for blame. Giving it the call's id would not help, because a blamed call is searched in order to record its failure.
@@ -64,5 +68,5 @@ for each call alone, which is slower. So a call that arrives alone stops one nod
 - **The applier cannot be fixed by blame.** A record is applied only after it has committed, so its caller may have been answered, and later records were computed on top of it. A node that skips it has lost a
   committed write and has another state than a node that applied it. A node that refuses to go on has stopped. Applying on one node before the commit would need a second copy of the state to roll back to, and would put the
   apply into every write's latency. Test: `a_crash_in_the_applier_names_its_work`.
-- **A gateway's work outside one client's input** has no id: a node's answer, an event's fan-out, a timer, a TLS handshake, the parsing of an HTTP head. An event reaches all gateways at once, before any could warn another, and the
-  others have nothing that a retry repeats. A standalone gateway has no peers to warn. Test: `the_answer_to_a_call_is_handled_as_an_input_that_a_crash_blames`.
+- **A gateway's work outside one client's input** has no id: a join's or a live query's result, an event's fan-out, a timer, a TLS handshake, the parsing of an HTTP head. An event reaches all gateways at once, before any could warn another, and the
+  others have nothing that a retry repeats. A standalone gateway has no peers to warn. Test: `an_event_is_handled_as_an_input_that_a_crash_blames`.

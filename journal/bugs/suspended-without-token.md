@@ -29,10 +29,21 @@ On real processes and a link of 20 KB/s, with a token of 5 s:
 | 12 KB every 500 ms, which fills the link | Not run | Not within 140 s |
 
 That delay was accepted, since such a client fails either way, whereas UG3 stopped a client that did nothing wrong. A fixed deadline would bring UG3 back for longer backlogs.
-`calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended` is expected to fail.
 
-**Still open.** Queued calls that each arrive whole, as when each is a TLS record, are the same input as new calls. `small_calls_between_an_upload_and_its_new_token_get_progress_and_run`, which is expected to fail,
-and `frequent_calls_do_not_keep_a_connection_without_a_token_suspended` send the same bytes at the same times for 10 s, and need opposite answers. Only a new field of the protocol could separate them.
+**The second fix.** Queued calls that each arrive whole, as when each is a TLS record, arrive like new calls, and new calls that fill the link arrive like a backlog. A new field of the protocol seemed necessary.
+But a mutation already says when its client sent it, in `firstSentMs`, and a client queues its `authenticate` in order with its calls. So the gateway decodes each mutation that waits:
+
+| It was sent | So |
+|---|---|
+| Before the expiry, or before the last `needsToken` | It is part of a backlog. It gets `progress`, and the time before it does not count. |
+| Over 10 s after that | The client had no token for 10 s. The connection closes, as an idle one would. |
+
+That works with the released libraries. It costs a second decoding of those mutations. A client whose provider answers over 10 s after the expiry, and that sends a mutation in between, now restarts its upload.
+`small_calls_between_an_upload_and_its_new_token_get_progress_and_run` and `calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended` now send mutations, and pass. This was run only in simulated time.
+
+**Still open.** A query has no time. So both bugs remain for a client that sends only queries after its upload. `small_queries_between_an_upload_and_its_new_token_get_progress_and_run` and
+`queries_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended` are expected to fail. The first and `frequent_calls_do_not_keep_a_connection_without_a_token_suspended` send the same bytes at the same times
+for 10 s, and need opposite answers. Only a new field of the protocol could separate them.
 
 **Tests.** In `tokens`: `frequent_calls_do_not_keep_a_connection_without_a_token_suspended`, `large_calls_do_not_keep_a_connection_without_a_token_suspended`, which was expected to fail before, and
 `a_backlog_of_small_calls_between_an_upload_and_its_new_token_gets_progress_and_runs`. The scripts of UR5 and UG3 both pass.

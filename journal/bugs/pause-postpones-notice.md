@@ -1,0 +1,14 @@
+# A gateway's pause postponed the notice of silent nodes
+
+**Found by** the audit on an overloaded machine ([final-audit.md](../final-audit.md#the-final-runs)). Listeners must be told of a lost majority within 2 s, and one notice took 3.2 s.
+
+**Cause.** A gateway tells its listeners after 1.5 s without a node, and does not count the time for which it was paused. After a pause of 1.2 s, it waited for 2.7 s in all.
+
+**Fix.** A pause postpones the notice to 1.9 s at most, provided that 300 ms are left in which to hear a node.
+
+A longer pause is still discounted in full. Its links may have timed out, and a new one takes three round trips. A notice before that would disconnect every listener of a healthy cluster after each long pause,
+and a process that is paused for 2 s cannot meet the deadline anyway. A node that answers, and says that it has no majority, keeps its 600 ms after a pause too, because it was probably paused as well.
+
+**Cost.** If a gateway is paused for 0.4 to 1.6 s, and its nodes stay silent until 1.9 s, its clients reconnect where they used to wait.
+
+**Tests.** `listeners_are_told_of_silent_nodes_within_2_s_across_a_pause`, which was expected to fail before. `listeners_stay_if_their_node_is_heard_soon_after_a_pause_of_any_length` guards the other side.
