@@ -55,4 +55,5 @@ These stay open, each with a test that is expected to fail:
 | A response is lost after a crash, after 2 s without a serving leader, or 35 s after SIGTERM. The second also happened when round trips or syncs suddenly took 300 ms, and elections repeated. | The node that has the response cannot commit it. | `a_handler_gets_the_response_to_a_request_from_before_a_crash` |
 | The kernel of a paused leader completes a request after the handler. | A paused process closes no socket. | `no_request_of_a_paused_leader_is_completed_after_its_handler` |
 | An HTTP/2 request that has timed out during a loss of packets arrives after the handler, with `isUncertain`. | Only a reset removes bytes from the shared socket, and it would make the connection's other requests uncertain. | `no_request_is_completed_after_its_timeout` |
-| `deploy --allow-drop` removes a started occurrence with its handler. | A refusal would block the deploy until every retry has ended, because no command cancels such an occurrence. | `no_deploy_drops_the_handler_of_a_started_action` |
+
+The tester also found that [`deploy --allow-drop` removed a started occurrence](deploy-drops-started-action.md).

@@ -90,7 +90,7 @@ impl Overlay {
                 self.is_task_paused(task.handler) || task.due_ms + MIN_PROTECTED_DELAY_MS <= time_ms;
             let mut changes = plan.dropped_tasks.iter().chain(&plan.changed_tasks);
             if is_waiting
-                && let Some(TaskChange { id, name, is_drop_allowed: false }) =
+                && let Some(TaskChange { id, name, is_drop_allowed: false, .. }) =
                     changes.find(|change| change.id == task.handler)
             {
                 let problem = match plan.catalog.get_task_by_id(*id) {

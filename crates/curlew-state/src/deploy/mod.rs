@@ -123,6 +123,7 @@ impl Overlay {
         // A backfill reads the others.
         let max_row_count =
             if jobs.is_empty() { u32::MAX } else { self.base().config().backfill_rows_per_record };
+        self.check_claimed_attempts(&plan)?;
         self.check_tasks(&plan, max_row_count as usize)?;
         let backfill_row_count = jobs.iter().map(|job| store.get_tree(job.get_tree_id()).len() as u64).sum();
         Ok(PreparedDeploy { plan, backfill_row_count, jobs, checked_seq: self.last_seq() })
@@ -155,8 +156,8 @@ impl Overlay {
             let (plan, jobs, total_row_count) =
                 (deploy.plan.clone(), deploy.jobs.clone(), deploy.backfill_row_count);
             let epoch = Some(self.base().epoch());
-            let deploy =
-                &StagedDeploy { call: call.clone(), result, plan, jobs, total_row_count, epoch }.encode();
+            let deploy = &StagedDeploy { call: call.clone(), result, plan, jobs, total_row_count, epoch }
+                .encode(self.get_cluster_version());
             self.effects.push(&Effect::DeployStep(DeployStep::Stage { deploy, code, source_map }));
             (Origin::DeployStep, Ok(Payload::NULL))
         } else {

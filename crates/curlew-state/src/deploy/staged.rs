@@ -5,7 +5,9 @@
 //! switches to the new application or removes the hidden indexes, and holds the outcome of the deploy's
 //! call. All of the progress is replicated state, so a new leader continues where the old one stopped.
 
-use curlew_types::{CallError, DeployPlan, Epoch, Payload, Seq, TableId};
+use std::collections::BTreeSet;
+
+use curlew_types::{CallError, ClusterVersion, DeployPlan, Epoch, Payload, Seq, TableId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use super::backfill::{BackfillJob, BackfillState, read_progress};
@@ -72,13 +74,29 @@ pub(crate) struct StagedDeploy {
 }
 
 impl StagedDeploy {
-    pub(super) fn encode(&self) -> Vec<u8> {
-        encode_value(&(self, self.epoch)).to_vec()
+    /// From the second cluster version on, the actions with [`TaskChange::keeps_started`] follow the epoch, if there are any.
+    ///
+    /// [`TaskChange::keeps_started`]: curlew_types::TaskChange::keeps_started
+    pub(super) fn encode(&self, version: ClusterVersion) -> Vec<u8> {
+        let changes = self.plan.dropped_tasks.iter().chain(&self.plan.changed_tasks);
+        let action_ids =
+            Vec::from_iter(changes.filter(|change| change.keeps_started).map(|change| change.id));
+        if version >= ClusterVersion::SECOND && !action_ids.is_empty() {
+            encode_value(&(self, self.epoch, action_ids)).to_vec()
+        } else {
+            encode_value(&(self, self.epoch)).to_vec()
+        }
     }
 
     pub(super) fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let (deploy, rest) = postcard::take_from_bytes(bytes)?;
-        Ok(Self { epoch: if rest.is_empty() { None } else { postcard::from_bytes(rest)? }, ..deploy })
+        let (mut deploy, rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        let (epoch, rest) = if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest)? };
+        let action_ids: BTreeSet<TaskId> =
+            if rest.is_empty() { BTreeSet::new() } else { postcard::from_bytes(rest)? };
+        for change in deploy.plan.dropped_tasks.iter_mut().chain(&mut deploy.plan.changed_tasks) {
+            change.keeps_started = action_ids.contains(&change.id);
+        }
+        Ok(Self { epoch, ..deploy })
     }
 }
 
@@ -200,6 +218,7 @@ impl Overlay {
             let [code, source_map] = [STAGED_CODE_KEY, STAGED_SOURCE_MAP_KEY]
                 .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));
             self.check_due_occurrences(time_ms, plan)?;
+            self.check_claimed_attempts(plan)?;
             self.push_deploy_effects(time_ms, &plan.catalog, code, source_map);
             let result = Ok(result.clone());
             self.check_record_size(&result).and(result)

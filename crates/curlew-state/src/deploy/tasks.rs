@@ -11,8 +11,8 @@ use super::backfill::count_row;
 use super::refuse_deploy;
 use crate::encoding::{decode_value, encode_value};
 use crate::store::{ReadStore, TASKS_TREE, Trees};
-use crate::tasks::write_task;
-use crate::{Overlay, Task, TaskKey};
+use crate::tasks::{read_task, write_task};
+use crate::{BuiltinTable, Overlay, Recurrence, Task, TaskKey};
 
 /// Returns `task` with its arguments normalized for `catalog`, or why it could not run there.
 fn migrate_task(task: Task, catalog: &Catalog) -> Result<Task, String> {
@@ -71,6 +71,32 @@ impl Overlay {
         }
         Ok(())
     }
+
+    /// Fails if `plan` would remove an action's occurrence whose request is in flight, without permission. During the first
+    /// attempt at a task without a key, only its claim shows that it has started.
+    pub(super) fn check_claimed_attempts(&self, plan: &DeployPlan) -> Result<(), CallError> {
+        let (migration, store) = (TaskMigration::new(plan), self.base().store());
+        if !migration.changes.values().any(|change| change.keeps_started) {
+            return Ok(());
+        }
+        let decode_claim = |_: &[u8], claim: &[u8]| Some(decode_value::<(TaskId, TaskKey)>(claim));
+        for (id, key) in BuiltinTable::ActionClaims.list_entries(store, &[], usize::MAX, decode_claim) {
+            if let Some(change) = migration.changes.get(&id).filter(|change| change.keeps_started)
+                && let Some(task) = read_task(store, &key)
+                && let Err(reason) = migrate_task(task, &plan.catalog)
+            {
+                return Err(refuse_started_drop(change, &reason));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn refuse_started_drop(TaskChange { name, .. }: &TaskChange, reason: &str) -> CallError {
+    refuse_deploy(format!(
+        "the action {name} has a started occurrence, whose handler is still to run, and {reason}; stop scheduling it and \
+         deploy once its attempts have ended, or to lose that handler, deploy with --allow-drop {name}.started"
+    ))
 }
 
 /// Returns `task` as the deploy of `catalog` leaves it, or the error that refuses that deploy.
@@ -82,12 +108,14 @@ fn check_migration(
 ) -> Result<Option<Task>, CallError> {
     let (name, state) = (&change.name, if task.run_at_ms.is_some() { "is pending" } else { "has failed" });
     let max_argument_bytes = task.arguments.0.len().max(MAX_OUTPUT_BYTES_PER_CALL);
+    let is_started = matches!(task.recurrence, Recurrence::ClaimedAction(_)) && task.run_at_ms.is_some();
     match migrate_task(task, catalog) {
         // The record of a failed attempt holds the arguments.
         Ok(task) if task.arguments.0.len() > max_argument_bytes => Err(refuse_deploy(format!(
             "the task {name} {state} and its arguments would have {} bytes with the new defaults, expected at most {MAX_OUTPUT_BYTES_PER_CALL}",
             task.arguments.0.len()
         ))),
+        Err(reason) if is_started && change.keeps_started => Err(refuse_started_drop(change, &reason)),
         Err(reason) if !change.is_drop_allowed && !matches!(key, TaskKey::Declared(_)) => {
             Err(refuse_deploy(format!(
                 "the task {name} {state} and {reason}; to cancel such tasks, deploy with --allow-drop {name}"

@@ -21,6 +21,7 @@ mod revocations;
 mod shapes;
 mod size_limit;
 mod speculation;
+mod started_actions;
 mod stored_times;
 mod task_backfills;
 mod tasks;

@@ -32,6 +32,10 @@ pub struct TaskChange {
     pub name: Name,
     /// Whether `allow_drop` names it, so that stranded occurrences are cancelled instead of refusing the deploy.
     pub is_drop_allowed: bool,
+    /// Whether it is an action whose started occurrences refuse the deploy if they are stranded, because `allow_drop` lacks
+    /// `NAME.started`. A staged deploy stores it apart from the plan.
+    #[serde(skip)]
+    pub keeps_started: bool,
 }
 
 /// The effects of a deploy.
@@ -239,7 +243,13 @@ impl Planner<'_> {
     }
 
     fn create_task_change(&self, id: TaskId, name: &Name) -> TaskChange {
-        TaskChange { id, name: name.clone(), is_drop_allowed: self.is_drop_allowed(name) }
+        let may_drop_started = self.is_drop_allowed(&format!("{name}.started"));
+        TaskChange {
+            id,
+            name: name.clone(),
+            is_drop_allowed: may_drop_started || self.is_drop_allowed(name),
+            keeps_started: !may_drop_started && self.current.get_action(id).is_some(),
+        }
     }
 
     fn plan_procedures_and_rooms(&mut self, procedures: Vec<Procedure>, rooms: Vec<Room>) {

@@ -302,6 +302,37 @@ fn an_admin_cannot_cancel_a_started_action() {
     }
 }
 
+#[test]
+fn no_deploy_drops_the_handler_of_a_started_action() {
+    const SOURCE: &str = r#"
+import { action } from "@curlew/server";
+export const statuses = table({ status: t.int() }, { primaryKey: "status" });
+export const listStatuses = query({ handler: (ctx) => ctx.db.scan(statuses, {}).map((row) => row.status) });
+export const upload = action({ args: { url: t.string() }, timeoutMs: 600_000, request: (_, { url }) => ({ url, body: "body" }),
+  handler(ctx, _, { status }) { ctx.db.insert(statuses, { status }); } });
+export const schedule = mutation({ args: { url: t.string() }, handler: (ctx, args) => ctx.tasks.schedule(upload, args) });
+"#;
+    let (mut cluster, origin) = (prepare_cluster(1, "", &[]), Origin::start());
+    cluster.start_all().unwrap();
+    deploy_source(&cluster, SOURCE, &[]).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    let replace_action =
+        |name| deploy_source(&cluster, &SOURCE.replace("upload", "transmit"), &["--allow-drop", name]);
+    admin.call("schedule", json!({ "url": origin.url }));
+    for status in [503, 200] {
+        let request = origin.take_request();
+        let message = format!("{:#}", replace_action("upload").unwrap_err());
+        assert!(message.contains("--allow-drop upload.started"), "{message}");
+        request.respond(status, "");
+    }
+    wait_until("the handler has committed", || admin.call("listStatuses", json!({})) == json!([200]));
+
+    admin.call("schedule", json!({ "url": origin.url }));
+    let _request = origin.take_request();
+    replace_action("upload.started").unwrap();
+    assert_eq!(admin.call("$listTasks", json!({ "state": "pending" }))["tasks"], json!([]));
+}
+
 /// Each occurrence of `push` takes `size` bytes of the data until it has ended.
 const PUSH_SOURCE: &str = r#"
 import { action } from "@curlew/server";

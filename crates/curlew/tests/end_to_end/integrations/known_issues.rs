@@ -76,17 +76,3 @@ fn no_request_of_a_paused_leader_is_completed_after_its_handler() {
         "known issue: the kernel of a paused leader sends a request after its handler"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a deploy drops the handler of a started action")]
-fn no_deploy_drops_the_handler_of_a_started_action() {
-    let origin = Origin::start();
-    let cluster = schedule_upload(1, &origin.url, 1);
-    let _request = origin.take_request();
-    let result = deploy_source(&cluster, &SOURCE.replace("upload", "transmit"), &["--allow-drop", "upload"]);
-    let statuses = create_caller(&cluster, "admin", "admin").call("listStatuses", json!({}));
-    assert!(
-        result.is_err() || statuses != json!([]),
-        "known issue: a deploy drops the handler of a started action"
-    );
-}
