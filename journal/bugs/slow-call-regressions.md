@@ -37,4 +37,4 @@ The tester's own case of 100 and 350 ms in turn still lost four or more in 5 of 
 the long one takes 1.25 times the longest of the last four, and the short one is too early, and so takes 2.5 times its own. Together they fill both intervals.
 
 **Open.** That case is not fixed. Likewise, if every run takes over 80% of the interval, the quarter that each waits for its time leaves nothing to catch up with. The time must be chosen before the run and follow its end, so some margin is needed.
-A smaller one repeats more runs of every slow call that reads the time. `a_recurring_task_that_reads_the_time_keeps_up_if_each_run_nearly_fills_its_interval` is expected to fail.
+A smaller one repeats more runs of every slow call that reads the time. [A later fix](recurring-task-misses-its-time.md) chooses the margin by the interval.

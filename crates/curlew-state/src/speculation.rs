@@ -88,6 +88,8 @@ pub struct Speculation {
 pub(crate) struct LimitInputs {
     /// The part of its growth that revocations cause.
     pub revocation_bytes: i64,
+    /// The part that counting the call for its rate limit causes. The size limit ignores it.
+    pub rate_window_bytes: i64,
     pub is_admin: bool,
     pub has_failed: bool,
 }
@@ -247,11 +249,13 @@ impl Overlay {
 
     /// Makes the checks that [`Transaction::commit_call`](crate::Transaction::commit_call) leaves out of a speculation.
     fn check_limits(&self, speculation: &Speculation) -> Result<(), SpeculationError> {
-        let LimitInputs { revocation_bytes, is_admin, has_failed } = speculation.limit_inputs;
-        if has_failed && !self.has_capacity_for_growth(speculation.growth_bytes) {
+        let LimitInputs { revocation_bytes, rate_window_bytes, is_admin, has_failed } =
+            speculation.limit_inputs;
+        let growth_bytes = speculation.growth_bytes - rate_window_bytes;
+        if has_failed && !self.has_capacity_for_growth(growth_bytes) {
             // The failure of a task is never refused, but has a smaller record at the size limit.
             return Err(SpeculationError::Conflict);
-        } else if !self.has_capacity_for_record(speculation.growth_bytes, revocation_bytes) {
+        } else if !self.has_capacity_for_record(growth_bytes, revocation_bytes) {
             return Err(SpeculationError::Limit(self.size_limit.create_error()));
         }
         let Some((call, result)) = speculation.large_result.as_deref() else { return Ok(()) };

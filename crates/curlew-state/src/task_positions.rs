@@ -65,6 +65,16 @@ impl Overlay {
         })
     }
 
+    /// Returns the given time and the declaration of the attempt at `position`, if a task has scheduled it for a time
+    /// before its own.
+    pub fn find_postponed_task(&self, position: &TaskPosition) -> Option<(u64, TaskId)> {
+        let (run_at_ms, key) = split_numbered_key(&position.0);
+        // These are the first five fields of `Task`.
+        let (stored_ms, handler, _, due_ms, attempt): (Option<u64>, TaskId, &[u8], u64, u32) =
+            decode_value(self.store.get(TASKS_TREE, key)?);
+        (stored_ms == Some(run_at_ms) && attempt == 1 && due_ms + 1 < run_at_ms).then_some((due_ms, handler))
+    }
+
     /// Returns the attempts at `time_ms` that a task has scheduled for a time before its own, in the order of those times.
     /// It reads at most `max_count` attempts.
     pub fn list_postponed_tasks(&self, time_ms: u64, max_count: usize) -> Vec<(TaskPosition, TaskId)> {
@@ -74,12 +84,9 @@ impl Overlay {
         let mut tasks = Vec::new();
         for _ in 0..max_count {
             let Some((position, _)) = keys.get_entry() else { break };
-            let task = self.store.get(TASKS_TREE, split_numbered_key(position).1);
-            // These are the first five fields of `Task`.
-            let (_, handler, _, due_ms, attempt): (Option<u64>, TaskId, &[u8], u64, u32) =
-                decode_value(task.expect("each time index entry has its task"));
-            if attempt == 1 && due_ms + 1 < time_ms {
-                tasks.push((due_ms, TaskPosition(Key::from_slice(position)), handler));
+            let position = TaskPosition(Key::from_slice(position));
+            if let Some((due_ms, handler)) = self.find_postponed_task(&position) {
+                tasks.push((due_ms, position, handler));
             }
             keys.advance();
         }

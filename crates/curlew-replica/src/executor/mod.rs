@@ -277,7 +277,10 @@ impl Executor {
 
     /// Adds at most one record. Returns whether it made progress.
     fn execute_next(&mut self, step: &mut Step<'_>) -> bool {
-        let Some(time_ms) = self.scheduler.get_next_record_time_ms(step) else { return false };
+        if self.scheduler.is_deploy_next(&step.pipeline.overlay) {
+            return step.pipeline.overlay.is_drained() && self.scheduler.take_first_turn(step);
+        }
+        let time_ms = self.scheduler.get_next_record_time_ms(step);
         let overlay = &mut step.pipeline.overlay;
         match overlay.advance_deploy(time_ms) {
             DeployAdvance::Idle => {}

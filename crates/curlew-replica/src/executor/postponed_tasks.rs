@@ -38,7 +38,7 @@ impl PostponedTasks {
         let run_at_ms = position.get_run_at_ms();
         let is_current = |list: &TaskList| !list.skipped_handlers.iter().any(|handler| is_eligible(*handler));
         if !self.0.get(&run_at_ms).is_some_and(is_current) {
-            self.0.retain(|time_ms, _| *time_ms > run_at_ms);
+            self.0.remove(&run_at_ms);
             if self.0.len() == MAX_LIST_COUNT {
                 self.0.pop_last();
             }
@@ -54,6 +54,11 @@ impl PostponedTasks {
             skipped_handlers.extend((!is_found).then_some(*handler));
             is_found
         })
+    }
+
+    /// Frees the lists of the milliseconds before `run_at_ms`.
+    pub fn remove_lists_before(&mut self, run_at_ms: u64) {
+        self.0.retain(|time_ms, _| *time_ms >= run_at_ms);
     }
 
     /// Notes that the task at `position` has had its turn without running.

@@ -74,6 +74,12 @@ impl Profile {
         self.run_time = Some(self.run_time.map_or(run_time, update));
     }
 
+    pub fn record_slow_call(&mut self, caller: &Caller) {
+        if self.slow_callers.len() < MAX_SLOW_CALL_COUNT {
+            self.slow_callers.push(caller.clone());
+        }
+    }
+
     pub fn record_timed_run(&mut self, run_time: Duration) {
         self.timed_run_times.rotate_right(1);
         self.timed_run_times[0] = Some(run_time);
@@ -148,6 +154,11 @@ pub(super) struct Profiles {
 impl Profiles {
     pub fn new(max_slow_trial_count: u8) -> Self {
         Self { max_slow_trial_count, ..Self::default() }
+    }
+
+    /// Returns whether any work that may be slow first runs on the executor's thread.
+    pub fn has_trials(&self) -> bool {
+        self.max_slow_trial_count > 0
     }
 
     /// Returns whether a call with the profile `id` is expected to be slow, for the caller that `get_caller` returns.

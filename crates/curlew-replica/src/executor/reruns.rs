@@ -129,9 +129,12 @@ impl Reruns {
         match (self.last_run, expected_duration, time_to_recurrence) {
             (Some((RerunCause::PredictedRefusal, _)), ..) | (None, None, None) => Duration::ZERO,
             (Some((_, duration)), ..) | (None, Some(duration), None) => add_margin(duration),
-            // The margin takes at most a quarter of the slack, so that a task which is behind catches up.
+            // The margin takes at most a quarter of the slack, unless there is no time for a second run. A task that is
+            // behind has no slack, and so catches up.
             (None, Some(duration), Some(available)) => {
-                ((duration * 3 + available) / 4).clamp(duration * 65 / 64 + LEAD_MARGIN, add_margin(duration))
+                let lead = ((duration * 3 + available) / 4)
+                    .clamp(duration * 65 / 64 + LEAD_MARGIN, add_margin(duration));
+                if duration * 2 > available { lead.max(available * 19 / 20) } else { lead }
             }
             // Repeating a run that proves short costs less than repeating one that nearly fills the interval.
             (None, None, Some(available)) => available.min(Duration::from_millis(MAX_CALL_DURATION_MS)),

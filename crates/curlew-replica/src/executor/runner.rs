@@ -9,6 +9,7 @@ use curlew_state::{DueTask, Overlay, ReadSet, Transaction, Version};
 use curlew_types::{CallError, ErrorOutcome, NodeName, ProcedureKind, Release};
 
 use super::deploy::{self, check_deploy_call};
+use super::large_records::MIN_LARGE_BYTES;
 use crate::call::{check_call, find_procedure, is_overloaded};
 use crate::failure_log::is_application_bug;
 use crate::import::run_import;
@@ -32,6 +33,8 @@ pub(super) enum Unrecorded {
     Overdue(CallError),
     /// It wrote to the runner's reservation.
     Reserved,
+    /// It is a task with a large record, which must wait for bandwidth.
+    Large,
 }
 
 impl From<CallError> for Unrecorded {
@@ -44,13 +47,21 @@ pub(super) struct Runner {
     interpreter: SharedInterpreter,
     /// What the next run must not write to.
     pub reservation: Option<Rc<ReadSet>>,
+    /// Whether the next run of a task must not add a large record.
+    pub defers_large_task: bool,
     pub max_top_level_bytes: u64,
     pub upgrading_member: Option<(NodeName, Release)>,
 }
 
 impl Runner {
     pub fn new(interpreter: SharedInterpreter) -> Self {
-        Self { interpreter, reservation: None, max_top_level_bytes: u64::MAX, upgrading_member: None }
+        Self {
+            interpreter,
+            reservation: None,
+            defers_large_task: false,
+            max_top_level_bytes: u64::MAX,
+            upgrading_member: None,
+        }
     }
 
     fn has_written_to_reservation(&self, transaction: &Transaction<'_>) -> bool {
@@ -135,6 +146,9 @@ impl Runner {
             (Err(error), true) if time_limit.is_some() => return Err(Unrecorded::Overdue(error)),
             (Err(error), _) if is_overloaded(&error) => return Err(error.into()),
             (Ok(_), _) if self.has_written_to_reservation(&transaction) => return Err(Unrecorded::Reserved),
+            (Ok(_), _) if self.defers_large_task && transaction.get_effect_bytes() >= MIN_LARGE_BYTES => {
+                return Err(Unrecorded::Large);
+            }
             (result, _) => result,
         };
         let error = result.as_ref().err().cloned();

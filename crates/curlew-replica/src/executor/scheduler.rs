@@ -17,9 +17,9 @@ use super::pipeline::{Pipeline, Step};
 use super::profiles::{ProfileId, Profiles};
 use super::runner::{Inputs, Runner};
 use super::sequencer::{Sequencer, Turn};
-use super::slow_runs::{SlowRuns, Start};
+use super::slow_runs::{MAX_RUN_TIME, SlowRuns, Start};
 use super::table::{CallTable, EntryId, Resource, Work};
-use super::task_selector::{SelectedTask, TaskOrder, TaskSelector};
+use super::task_selector::{SelectedTask, TaskSelector};
 use super::window::{Item, SpeculationConfig, Window};
 use crate::{Measurement, Outbox};
 
@@ -113,15 +113,16 @@ impl Scheduler {
         };
         // Time must pass even on a simulated clock.
         let run_time = if now > started_at { now - started_at } else { Duration::from_micros(1) };
+        let capped_time = run_time.min(MAX_RUN_TIME);
         if is_serial && started_at < self.sequencer.shared_until {
-            self.sequencer.slow_runs.record_serial_run(now, run_time);
+            self.sequencer.slow_runs.record_serial_run(now, capped_time);
         }
         let name = profile.map(|profile| self.sequencer.profiles.get_mut(profile)).map(|profile| {
-            profile.record_run(run_time);
+            profile.record_run(capped_time);
             &profile.name
         });
         outbox.record(Measurement::Executed { procedure: flow_ids.and(name), run_time });
-        self.charge_time(flow_ids, run_time.saturating_sub(charged_time));
+        self.charge_time(flow_ids, capped_time.saturating_sub(charged_time));
     }
 
     /// Charges a call's procedure and caller, or without `flow_ids` the tasks.
@@ -260,18 +261,18 @@ impl Scheduler {
         has_job
     }
 
-    /// Returns the time of the next record, or `None` while a deploy at the front of the window waits for the overlay to drain.
-    pub fn get_next_record_time_ms(&self, step: &Step<'_>) -> Option<u64> {
-        let (overlay, entry) =
-            (&step.pipeline.overlay, self.window.get_first_id().map(|id| &self.sequencer.table[id]));
+    /// Returns whether the window's next item may start a deploy. It needs a drained overlay, so no record may precede it.
+    pub fn is_deploy_next(&self, overlay: &Overlay) -> bool {
+        let entry = self.window.get_first_id().map(|id| &self.sequencer.table[id]);
         let call_without_profile =
             entry.filter(|entry| entry.profile.is_none()).and_then(|entry| entry.get_call());
-        if call_without_profile
-            .is_some_and(|received| is_new_deploy(overlay, &received.mutation) && !overlay.is_drained())
-        {
-            return None;
-        }
-        Some(self.sequencer.slow_runs.limit_time_ms(entry.map_or(step.time_ms, |entry| entry.inputs.time_ms)))
+        call_without_profile.is_some_and(|received| is_new_deploy(overlay, &received.mutation))
+    }
+
+    /// Returns the time of the next record.
+    pub fn get_next_record_time_ms(&self, step: &Step<'_>) -> u64 {
+        let entry = self.window.get_first_id().map(|id| &self.sequencer.table[id]);
+        self.sequencer.slow_runs.limit_time_ms(entry.map_or(step.time_ms, |entry| entry.inputs.time_ms))
     }
 
     /// Gives the next entry its turn, and returns whether there was one. `time_ms` is that of the next record.
@@ -309,10 +310,12 @@ impl Scheduler {
         self.last_run = take_turn(&mut self.sequencer, step, id, turn, Duration::ZERO);
     }
 
-    fn take_first_turn(&mut self, step: &mut Step<'_>) -> bool {
+    /// Gives the window's next item its turn, and returns whether there was one.
+    pub fn take_first_turn(&mut self, step: &mut Step<'_>) -> bool {
         if self.window.get_first_id().is_some_and(|id| self.sequencer.table[id].get_call().is_none()) {
             self.sequencer.tasks.read_task_writes(&mut step.pipeline.overlay);
-            self.put_earliest_task_first(&step.pipeline.overlay);
+            // The earliest task of the index may itself follow one that has an earlier given time.
+            while self.put_earliest_task_first(&step.pipeline.overlay) {}
         }
         let Some((item, result)) = self.window.pop_item(&self.sequencer.table) else { return false };
         let entry = &self.sequencer.table[item.id];
@@ -327,20 +330,21 @@ impl Scheduler {
         true
     }
 
-    /// If the window's next item was selected as the earliest task, puts ahead of it one that was scheduled for an
-    /// earlier time.
-    fn put_earliest_task_first(&mut self, overlay: &Overlay) {
+    /// If the window's next item is a task, puts ahead of it one that must precede it. Returns whether it did.
+    fn put_earliest_task_first(&mut self, overlay: &Overlay) -> bool {
         let Sequencer { tasks, table, profiles, slow_runs, .. } = &mut self.sequencer;
         if let Some(entry) = self.window.get_first_id().map(|id| &table[id])
-            && let Work::Task(SelectedTask { position, order: TaskOrder::Earliest, .. }) = &entry.work
+            && let Work::Task(next) = &entry.work
             && !slow_runs.are_tasks_suspended()
             && let Some(task) =
-                tasks.select_earlier_task(overlay, position, create_task_filter(overlay, profiles, table))
+                tasks.select_earlier_task(overlay, next, create_task_filter(overlay, profiles, table))
         {
             let (time_ms, id) = (entry.inputs.time_ms, self.insert_task(overlay, task));
             self.draw_inputs(id, time_ms);
             self.window.push_front(id);
+            return true;
         }
+        false
     }
 
     /// Returns the cluster time from which the tasks have work for this thread.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use curlew_protocol::admin::DEPLOY_PROCEDURE;
 use curlew_state::{Admission, CallOriginOf, Overlay, Speculation, SpeculationError};
-use curlew_types::limits::{MAX_CALL_DURATION_MS, MAX_PENDING_MUTATIONS};
+use curlew_types::limits::MAX_PENDING_MUTATIONS;
 use curlew_types::{CallError, ErrorOutcome, SystemCode};
 
 use super::blame::BlamedWork;
@@ -216,26 +216,53 @@ impl Sequencer {
         may_leave.then_some(if now < self.shared_until { SHARED_TIME_LIMIT } else { EXCLUSIVE_TIME_LIMIT })
     }
 
-    /// Returns what the entry must wait for without running here, by the last runs of its procedure.
-    fn predict_deferral(&self, step: &Step<'_>, id: EntryId, turn: Turn<'_>) -> Option<Resource> {
+    fn is_predicted_slow(&self, id: EntryId) -> bool {
         let entry = &self.table[id];
-        let argument_bytes = entry.get_call().map_or(0, |received| received.summary.size_bytes);
-        if argument_bytes.max(self.profiles.get_profile(entry.profile?).record_bytes) >= MIN_LARGE_BYTES
-            && matches!(turn, Turn::First(_))
+        entry.profile.is_some_and(|profile| self.profiles.is_slow_for(profile, || entry.get_caller()))
+    }
+
+    /// Returns whether the entry must run here before it may be deferred. Later tasks overtake a deferred one, so a task
+    /// is deferred by a prediction only behind another of its declaration.
+    fn needs_trial(&self, id: EntryId) -> bool {
+        let entry = &self.table[id];
+        entry.get_call().is_none()
+            && self.table.count_deferred(entry.flow_ids) == 0
+            && !self.slow_runs.list_entries().any(|other| self.table[other].profile == entry.profile)
+    }
+
+    /// Returns whether the entry would have to wait for bandwidth if its record is large.
+    fn lacks_bandwidth(&self, step: &Step<'_>, turn: Turn<'_>) -> bool {
+        matches!(turn, Turn::First(_))
             && step.now < self.shared_until
             && (!step.pipeline.large_records.has_capacity(step.now)
                 || self.table.count_queued(Resource::Bandwidth) > 0)
-        {
+    }
+
+    /// Returns whether the arguments of the entry, or the last record of its procedure, are large.
+    fn is_predicted_large(&self, id: EntryId) -> bool {
+        let entry = &self.table[id];
+        let argument_bytes = entry.get_call().map_or(0, |received| received.summary.size_bytes);
+        entry.profile.is_some_and(|profile| {
+            argument_bytes.max(self.profiles.get_profile(profile).record_bytes) >= MIN_LARGE_BYTES
+        })
+    }
+
+    /// Returns what the entry must wait for without running here, by the last runs of its procedure.
+    fn predict_deferral(&self, step: &Step<'_>, id: EntryId, turn: Turn<'_>) -> Option<Resource> {
+        if self.is_predicted_large(id) && self.lacks_bandwidth(step, turn) && !self.needs_trial(id) {
             return Some(Resource::Bandwidth);
         }
-        let is_slow = self.profiles.is_slow_for(entry.profile?, || entry.get_caller());
+        let is_slow = self.is_predicted_slow(id) && !(self.profiles.has_trials() && self.needs_trial(id));
         (is_slow && self.get_time_limit(step.now, id, turn).is_some()).then_some(Resource::Worker)
     }
 
     /// Runs the entry on this thread.
     fn run_entry(&mut self, step: &mut Step<'_>, id: EntryId, turn: Turn<'_>) -> Verdict {
-        let (time_limit, entry, overlay) =
-            (self.get_time_limit(step.now, id, turn), &self.table[id], &mut step.pipeline.overlay);
+        self.runner.defers_large_task = self.is_predicted_large(id) && self.lacks_bandwidth(step, turn);
+        // The long limit would add much to each run of a task that stays slow.
+        let shorten_trial = |limit| if self.is_predicted_slow(id) { SHARED_TIME_LIMIT } else { limit };
+        let time_limit = self.get_time_limit(step.now, id, turn).map(shorten_trial);
+        let (entry, overlay) = (&self.table[id], &mut step.pipeline.overlay);
         self.runner.reservation = self.slow_runs.get_reservation().filter(|_| time_limit.is_some()).cloned();
         let ending = entry.work_id.run_work(|| match &entry.work {
             Work::Call(received) => {
@@ -253,7 +280,7 @@ impl Sequencer {
         });
         if let Some(profile) = time_limit.and(entry.profile).map(|profile| self.profiles.get_mut(profile)) {
             match ending {
-                Err(Unrecorded::Overdue(_)) => profile.slow_callers.push(entry.get_caller().clone()),
+                Err(Unrecorded::Overdue(_)) => profile.record_slow_call(entry.get_caller()),
                 Err(Unrecorded::Reserved) => {}
                 _ => profile.slow_callers.clear(),
             }
@@ -263,6 +290,7 @@ impl Sequencer {
             Err(Unrecorded::Refused(error)) => Verdict::Refused(error),
             Err(Unrecorded::Overdue(_)) => Verdict::Deferred(Resource::Worker),
             Err(Unrecorded::Reserved) => Verdict::Deferred(Resource::ReservedKeys),
+            Err(Unrecorded::Large) => Verdict::Deferred(Resource::Bandwidth),
         }
     }
 
@@ -310,7 +338,7 @@ impl Sequencer {
             profile.slow_callers.clear();
         }
         if result.required_time_ms.is_some() && result.speculation.is_some() && reruns.is_first_run() {
-            profile.record_timed_run(run.duration);
+            profile.record_timed_run(run.get_expected_duration());
         }
         if let (Work::Task(selected), Some(task), true) =
             (&entry.work, &result.task, overlay.last_seq() > last_seq)
@@ -325,7 +353,7 @@ impl Sequencer {
         verdict.unwrap_or_else(|cause| {
             reruns.add_run(
                 cause,
-                run.duration,
+                run.get_expected_duration(),
                 result.speculation.as_ref(),
                 overlay.base().catalog(),
                 &mut profile.conflicts,
@@ -365,7 +393,7 @@ impl Sequencer {
                 Ok(Verdict::Refused(error))
             }
             (Err(Unrecorded::Overdue(error)), _) => Ok(self.commit_failure(overlay, id, error)),
-            (Err(Unrecorded::Reserved), _) | (Ok(_), None) => Err(RerunCause::Conflict),
+            (Err(Unrecorded::Reserved | Unrecorded::Large), _) | (Ok(_), None) => Err(RerunCause::Conflict),
             (Ok(error), Some(speculation)) => match self.commit_speculation(overlay, id, speculation) {
                 Ok(()) => Ok(Verdict::Recorded(error)),
                 Err(SpeculationError::Conflict) => Err(RerunCause::Conflict),
@@ -489,8 +517,7 @@ impl Sequencer {
     fn block_task(&mut self, id: EntryId, turn: Turn<'_>) {
         let entry = &self.table[id];
         let run_time = match turn {
-            // Any more was a wait for memory.
-            Turn::Finished(run) => Some(run.duration.min(Duration::from_millis(MAX_CALL_DURATION_MS))),
+            Turn::Finished(run) => Some(run.get_expected_duration()),
             _ => entry.profile.and_then(|profile| self.profiles.get_profile(profile).run_time),
         };
         let time_ms = entry.inputs.time_ms;

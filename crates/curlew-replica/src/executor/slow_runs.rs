@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use curlew_state::{Admission, Overlay, ReadSet, SerialCounts};
 use curlew_types::Seq;
+use curlew_types::limits::MAX_CALL_DURATION_MS;
 
 use super::large_records::{MIN_LARGE_BYTES, estimate_record_time};
 use super::pipeline::Step;
@@ -31,6 +32,10 @@ const MAX_RETAINED_RECORDS: u64 = 1 << 18;
 const SERIAL_PAUSE_FACTOR: u32 = 3;
 /// The least charge for a run, which covers its hand-offs between threads.
 const MIN_CHARGED_TIME: Duration = Duration::from_micros(100);
+/// A run that was measured as longer includes a pause of the process or a wait for memory, which predicts nothing.
+pub(super) const MAX_RUN_TIME: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
+/// The same for a reservation, which also waits for a commit and for its result's time.
+const MAX_RESERVATION_TIME: Duration = MAX_RUN_TIME.saturating_mul(2);
 
 struct Run {
     job_id: u64,
@@ -56,6 +61,11 @@ pub(super) struct FinishedRun {
 }
 
 impl FinishedRun {
+    /// Returns the duration to expect of another run.
+    pub fn get_expected_duration(&self) -> Duration {
+        self.duration.min(MAX_RUN_TIME)
+    }
+
     fn is_due(&self, now: Duration, time_ms: u64) -> bool {
         self.deadline.is_none_or(|deadline| now >= deadline || time_ms >= self.min_time_ms)
     }
@@ -105,6 +115,11 @@ impl SlowRuns {
         self.worker_count > 0
     }
 
+    /// Returns the entries that are on a worker, or whose results await their turns.
+    pub fn list_entries(&self) -> impl Iterator<Item = EntryId> {
+        self.runs.iter().filter_map(|run| run.entry).chain(self.finished.iter().map(|run| run.entry))
+    }
+
     /// Returns what no other work may write to now.
     pub fn get_reservation(&self) -> Option<&Rc<ReadSet>> {
         self.reservation.as_ref().map(|reservation| &reservation.reads)
@@ -126,7 +141,8 @@ impl SlowRuns {
         if let Some(reservation) = self.reservation.take_if(|reservation| reservation.entry == entry)
             && (reservation.has_delayed_call || reservation.has_delayed_task)
         {
-            self.next_exclusion_at = now + now.saturating_sub(reservation.started_at);
+            self.next_exclusion_at =
+                now + now.saturating_sub(reservation.started_at).min(MAX_RESERVATION_TIME);
         }
     }
 
@@ -257,8 +273,8 @@ impl SlowRuns {
         let min_time_ms = result.required_time_ms.filter(|_| may_wait);
         let deadline = (min_time_ms.is_some() && !wait.is_zero()).then_some(now + wait + MAX_CLOCK_WAIT);
         // The worker's own measurement leaves out the stalls of this thread and of the process.
-        let charged_time =
-            result.run_time.max(MIN_CHARGED_TIME) + estimate_record_time(result.get_record_bytes());
+        let charged_time = result.run_time.clamp(MIN_CHARGED_TIME, MAX_RUN_TIME)
+            + estimate_record_time(result.get_record_bytes());
         table.charge_flows(Resource::Worker, table[entry].flow_ids, charged_time);
         let (has_lead, min_time_ms) = (!lead.is_zero(), min_time_ms.unwrap_or(0));
         self.finished.push(FinishedRun {
@@ -325,5 +341,6 @@ impl SlowRuns {
         self.runs.iter_mut().for_each(|run| run.entry = None);
         self.finished.clear();
         self.reservation = None;
+        self.next_exclusion_at = Duration::ZERO;
     }
 }

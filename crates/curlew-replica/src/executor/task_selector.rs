@@ -37,6 +37,8 @@ pub(super) enum TaskOrder {
     Earliest,
     /// It may overtake a backlog.
     Overtaking,
+    /// It is the first, by its given time, of the tasks that a task has scheduled for past times in its millisecond.
+    Postponed,
     /// The size limit has blocked it before.
     Retry,
 }
@@ -227,15 +229,25 @@ impl TaskSelector {
         Some(task)
     }
 
-    /// Returns a task whose declaration `is_eligible` and that must precede the one at `position`, which is about to run.
+    /// Returns a task whose declaration `is_eligible` and that must precede `task`, which is about to run.
     pub fn select_earlier_task(
         &mut self,
         overlay: &Overlay,
-        position: &TaskPosition,
+        SelectedTask { position, order, .. }: &SelectedTask,
         is_eligible: impl Fn(TaskId) -> bool,
     ) -> Option<SelectedTask> {
-        if let Some((_, handler)) = self.find_earliest(&is_eligible).filter(|(start, _)| *start < position) {
-            return self.pop_earliest(handler);
+        match order {
+            TaskOrder::Earliest => {
+                if let Some((_, handler)) =
+                    self.find_earliest(&is_eligible).filter(|(start, _)| *start < position)
+                {
+                    return self.pop_earliest(handler);
+                }
+                self.postponed.remove_lists_before(position.get_run_at_ms());
+            }
+            // It may overtake a backlog, but not the other postponed tasks of its millisecond.
+            TaskOrder::Overtaking if overlay.find_postponed_task(position).is_some() => {}
+            TaskOrder::Overtaking | TaskOrder::Postponed | TaskOrder::Retry => return None,
         }
         let is_blocked = |other: &TaskPosition, handler| {
             let declaration = self.declarations.get(&handler);
@@ -246,7 +258,7 @@ impl TaskSelector {
         (earlier != *position).then_some(SelectedTask {
             position: earlier,
             handler,
-            order: TaskOrder::Overtaking,
+            order: TaskOrder::Postponed,
         })
     }
 

@@ -183,6 +183,8 @@ impl Window {
 
     /// Puts `id` ahead of the next item. Its time must not be after that item's.
     pub fn push_front(&mut self, id: EntryId) {
+        // Items that entered behind the delayed one would only be returned with it, and lose their turns of the rotation.
+        self.unoffered_count += usize::from(self.unoffered_count > 0);
         self.items.push_front(Item::new(id, Duration::ZERO, self.items[0].entered_at));
     }
 

@@ -214,7 +214,7 @@ const APPLICATION: &str = r#"
       handler(ctx, { name, prefix, count, atMs, perMs }) {
         for (let id = 0; id < count; id++) {
           const options = { key: prefix + id, atMs: atMs + Math.floor(id / perMs) };
-          ctx.tasks.schedule({ work, otherWork, thirdWork, resize, seedOverdue, seedGrowth }[name], {}, options);
+          ctx.tasks.schedule({ work, otherWork, thirdWork, resize, seedOverdue, seedGrowth, seedReplay }[name], {}, options);
         }
       },
     });
@@ -225,6 +225,14 @@ const APPLICATION: &str = r#"
     export const seedGrowth = task({
       handler(ctx) {
         for (let id = 0; id < 1_500; id++) ctx.tasks.schedule(resize, {}, { key: "grow" + id, atMs: ctx.now - 1_000 - id });
+      },
+    });
+    export const seedReplay = task({
+      handler(ctx) {
+        const declarations = ctx.task.key.startsWith("mixed") ? [work, otherWork, thirdWork] : [work];
+        for (let id = 0; id < 1_500; id++) {
+          ctx.tasks.schedule(declarations[id % declarations.length], {}, { key: "step" + id, atMs: ctx.now - 9_000 - id });
+        }
       },
     });
     export const revoke = mutation({ access: "public", handler: (ctx) => ctx.revoke("ann") });

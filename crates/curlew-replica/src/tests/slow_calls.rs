@@ -1,6 +1,6 @@
 //! An executor whose worker runs a job only when the test says so.
 
-mod known_issues;
+mod order_and_limits;
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -700,12 +700,17 @@ fn a_recurring_task_that_reads_the_time_keeps_up_if_each_run_nearly_fills_its_in
 }
 
 #[test]
-#[should_panic(expected = "known issue: a task whose runs fit its interval skips occurrences")]
 fn a_recurring_task_that_reads_the_time_keeps_up_if_every_second_run_nearly_fills_its_interval() {
     // The runs take 720 ms and 920 ms in turn.
     let outcomes = run_timed_task(|index| SLOW_TIME * if index % 2 == 1 { 8 } else { 6 });
-    assert!(outcomes.len() >= 5 && outcomes.iter().all(|outcome| outcome == "timed"), "{outcomes:?}");
-    assert_eq!(outcomes.len(), 10, "known issue: a task whose runs fit its interval skips occurrences");
+    assert_eq!(outcomes, ["timed"; 10]);
+}
+
+#[test]
+fn a_recurring_task_that_reads_the_time_keeps_up_if_a_run_is_longer_than_the_previous_four() {
+    // Every fifth run takes 870 ms, and the others 570 ms.
+    let outcomes = run_timed_task(|index| SLOW_TIME * if index % 5 == 4 { 15 } else { 9 } / 2);
+    assert_eq!(outcomes, ["timed"; 10]);
 }
 
 /// Returns the outcomes of a task that reads the time, and is due each second through 10 s. `get_run_time` gets their count so far.

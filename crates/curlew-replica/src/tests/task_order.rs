@@ -166,6 +166,27 @@ fn tasks_that_a_task_schedules_for_past_times_run_in_the_order_of_those_times() 
     assert_eq!(fixture.leader.committed[2..], ["b", "a"]);
 }
 
+#[test]
+fn many_tasks_that_a_task_schedules_for_past_times_run_in_the_order_of_those_times() {
+    for (prefix, has_window) in [("single", false), ("single", true), ("mixed", false), ("mixed", true)] {
+        let mut fixture = Fixture::start();
+        if has_window {
+            let config = SpeculationConfig { slow_worker_count: 0, ..Default::default() };
+            fixture.leader.executor.enable_speculation(config);
+        }
+        // With these, the window holds later tasks by the time that the seed runs.
+        fixture.schedule_tasks("work", "filler", 60, 20, 1);
+        fixture.schedule_tasks("seedReplay", prefix, 1, 50, 1);
+        fixture.schedule_tasks("resize", "other", 1, 500, 1);
+        fixture.run_until(3_000);
+        let parse_id = |key: &String| key.strip_prefix("step")?.parse::<u32>().ok();
+        let ids = Vec::from_iter(fixture.leader.committed.iter().filter_map(parse_id));
+        // A higher id has an earlier time.
+        assert!(ids.iter().copied().eq((0..1_500).rev()), "{prefix}, has_window {has_window}: {ids:?}");
+        fixture.check_lateness("other0", 500, 250);
+    }
+}
+
 /// Bursts exceed the queues' memory, windows go stale, and pauses and the size limit come and go.
 #[test]
 fn every_task_commits_once_under_random_operations() {

@@ -214,6 +214,11 @@ impl<'a> Transaction<'a> {
         matches!(&self.source, Source::Overlay(overlay) if overlay.store.has_written_to(reservation))
     }
 
+    /// Returns the encoded size of the effects that the transaction has had so far.
+    pub fn get_effect_bytes(&self) -> usize {
+        if let Source::Overlay(overlay) = &self.source { overlay.effects.size_bytes() } else { 0 }
+    }
+
     /// Returns whether the transaction may write.
     pub fn is_writable(&self) -> bool {
         matches!(self.source, Source::Overlay(_))
@@ -331,12 +336,14 @@ impl<'a> Transaction<'a> {
                 tasks::record_failure(overlay, occurrence, error, self.time_ms);
             }
         }
+        let checked_growth_bytes = overlay.growth_bytes;
         rate_limits::count_call(overlay, &self.catalog, &origin, self.time_ms);
+        let rate_window_bytes = overlay.growth_bytes - checked_growth_bytes;
         let seq = overlay.append_record(self.time_ms, &origin, &result);
         if let Some(speculation) = &mut overlay.speculation {
             let (revocation_bytes, is_admin) = (self.revocation_bytes, self.is_admin);
             speculation.limit_inputs =
-                LimitInputs { revocation_bytes, is_admin, has_failed: result.is_err() };
+                LimitInputs { revocation_bytes, rate_window_bytes, is_admin, has_failed: result.is_err() };
         }
         seq
     }
