@@ -8,9 +8,10 @@
 |---|---|
 | Before the next reservation or serial run, after a serial run | Three times a call's time limit. It also ends with the permit. |
 | The same after a reservation, which also waits for a commit and for its result's time | Twice that limit. It ends with the permit too. |
-| The predicted time of a rerun, and of the procedure's next four first runs. It was 30 s ahead. | Derived from at most that limit |
-| The charge to the caller's share, and the average run time, which spaces the retries of blocked tasks | The same |
+| The predicted time of a rerun, and of the procedure's next four first runs. It was 30 s ahead. | Derived from at most twice that limit |
+| The charge to the caller's share, and the average run time, which spaces the retries of blocked tasks | That limit |
 
+A bound of one limit on the prediction failed the simulator's `a_task_whose_runs_a_fault_prolongs_waits_for_its_time_and_delays_no_other`, whose stalled worker needs 2 s.
 The log and the metrics still show the measured time. A clock that leaves out pauses was rejected: a thread's CPU time also leaves out the waits that a prediction must cover.
 
 **Cost.** A run that really takes longer, because it waits for memory, misses its predicted time more often. After four misses it runs on the executor's thread, as before.

@@ -15,7 +15,7 @@ use super::pipeline::{Pipeline, Step};
 use super::profiles::Profiles;
 use super::reruns::RerunCause;
 use super::runner::{Runner, Unrecorded};
-use super::slow_runs::{FinishedRun, SlowRuns};
+use super::slow_runs::{FinishedRun, MAX_RUN_TIME, SlowRuns};
 use super::table::{CallTable, EntryId, Resource, Work};
 use super::task_selector::TaskSelector;
 use crate::Mutation;
@@ -517,7 +517,7 @@ impl Sequencer {
     fn block_task(&mut self, id: EntryId, turn: Turn<'_>) {
         let entry = &self.table[id];
         let run_time = match turn {
-            Turn::Finished(run) => Some(run.get_expected_duration()),
+            Turn::Finished(run) => Some(run.duration.min(MAX_RUN_TIME)),
             _ => entry.profile.and_then(|profile| self.profiles.get_profile(profile).run_time),
         };
         let time_ms = entry.inputs.time_ms;

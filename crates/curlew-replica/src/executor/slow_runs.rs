@@ -34,8 +34,8 @@ const SERIAL_PAUSE_FACTOR: u32 = 3;
 const MIN_CHARGED_TIME: Duration = Duration::from_micros(100);
 /// A run that was measured as longer includes a pause of the process or a wait for memory, which predicts nothing.
 pub(super) const MAX_RUN_TIME: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
-/// The same for a reservation, which also waits for a commit and for its result's time.
-const MAX_RESERVATION_TIME: Duration = MAX_RUN_TIME.saturating_mul(2);
+/// The same for a job or a reservation, which also waits for a worker's thread, a commit or its result's time.
+const MAX_JOB_TIME: Duration = MAX_RUN_TIME.saturating_mul(2);
 
 struct Run {
     job_id: u64,
@@ -63,7 +63,7 @@ pub(super) struct FinishedRun {
 impl FinishedRun {
     /// Returns the duration to expect of another run.
     pub fn get_expected_duration(&self) -> Duration {
-        self.duration.min(MAX_RUN_TIME)
+        self.duration.min(MAX_JOB_TIME)
     }
 
     fn is_due(&self, now: Duration, time_ms: u64) -> bool {
@@ -141,8 +141,7 @@ impl SlowRuns {
         if let Some(reservation) = self.reservation.take_if(|reservation| reservation.entry == entry)
             && (reservation.has_delayed_call || reservation.has_delayed_task)
         {
-            self.next_exclusion_at =
-                now + now.saturating_sub(reservation.started_at).min(MAX_RESERVATION_TIME);
+            self.next_exclusion_at = now + now.saturating_sub(reservation.started_at).min(MAX_JOB_TIME);
         }
     }
 
