@@ -487,15 +487,18 @@ impl Consensus {
     /// Starts a new epoch from the newest log among the members that are not `lost`, or among those in the epoch of
     /// `from`. **Committed entries that only the others hold are lost.** It succeeds when the first entry is durable.
     /// Unless `skip_damaged`, it is refused while a member's damaged files hold entries that this log lacks.
+    /// The Unix time `wall_ms` orders the epoch among those of recoveries that it does not know.
     pub fn recover(
         &mut self,
         now: Duration,
+        wall_ms: u64,
         id: u64,
         lost: Vec<NodeName>,
         from: Option<NodeName>,
         skip_damaged: bool,
     ) {
-        self.start_operation(now, id, Request::Recover(Box::new(Recovery::new(lost, from, skip_damaged))));
+        let recovery = Recovery::new(self.node.context.config.name.clone(), wall_ms, lost, from, skip_damaged);
+        self.start_operation(now, id, Request::Recover(Box::new(recovery)));
     }
 
     fn start_operation(&mut self, now: Duration, id: u64, request: Request) {

@@ -186,7 +186,8 @@ fn concurrent_commands_start_one_epoch() {
         assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1, "{results:?}");
         cluster.wait_until_converged();
         let state = &cluster.get_process(behind).state;
-        assert_eq!((state.last_seq, state.applied.get_lineage().retired_epochs.len()), (last_seq, 1));
+        // The first epoch, and the cutoff of one recovery.
+        assert_eq!((state.last_seq, state.applied.get_lineage().retired_epochs.len()), (last_seq, 2));
     }
 }
 

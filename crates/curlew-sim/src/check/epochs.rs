@@ -38,7 +38,7 @@ pub(super) struct EpochRecord {
     /// The entries that a quorum of this epoch has committed. Only a recovery has committed the later ones, so this
     /// epoch's own leader may still replace them.
     pub confirmed_entry_count: usize,
-    pub retired_epochs: Vec<Epoch>,
+    pub lineage: Lineage,
     /// The members that its recovery left out.
     pub lost_hosts: Vec<HostId>,
     pub is_formed: bool,
@@ -65,7 +65,7 @@ impl Checker {
             start_order: history_index,
             cluster_order: self.restored_history_index,
             history_index,
-            retired_epochs: membership.map(|first| first.get_lineage().retired_epochs).unwrap_or_default(),
+            lineage: membership.map(EpochSource::get_lineage).unwrap_or_default(),
             lost_hosts: lost.map(|member| parse_host(member.name)).collect(),
             ..EpochRecord::default()
         };
@@ -103,9 +103,17 @@ impl Checker {
     pub fn includes_epoch(&self, epoch: Epoch, other: Epoch) -> bool {
         epoch == other
             || self.epochs.get(&epoch).is_some_and(|record| {
-                record.retired_epochs.contains(&other)
+                record.lineage.retired_epochs.contains(&other)
                     || self.epochs.get(&other).is_some_and(|other| other.cluster_order < record.cluster_order)
             })
+    }
+
+    /// Returns whether a client that has seen `other` may be served in `epoch`. The clocks order two separate recoveries,
+    /// and never put an epoch after one that has retired it.
+    pub fn may_follow_epoch(&self, epoch: Epoch, other: Epoch) -> bool {
+        self.includes_epoch(epoch, other)
+            || (!self.includes_epoch(other, epoch)
+                && self.epochs.get(&epoch).is_some_and(|record| record.lineage.covers_epoch(other)))
     }
 
     /// Returns whether an epoch has formed that `epoch` has not retired.
@@ -122,7 +130,7 @@ impl Checker {
     /// Checks that a client that has seen `floor` may get data at `cursor`.
     pub(super) fn check_floor(&self, floor: Cursor, cursor: Cursor) {
         assert!(
-            self.includes_epoch(cursor.epoch, floor.epoch),
+            self.may_follow_epoch(cursor.epoch, floor.epoch),
             "P2: a read at {cursor} follows {floor}, whose epoch it has not retired"
         );
         let is_behind = cursor.epoch == floor.epoch && cursor.position < floor.position;

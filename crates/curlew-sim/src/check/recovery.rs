@@ -143,7 +143,7 @@ impl World {
     /// Checks the recovery that has started the epoch of `membership` from a log of `parent`.
     pub fn check_epoch_start(&mut self, parent: Epoch, membership: &Arc<Membership>) {
         let epoch = membership.get_epoch();
-        for &ancestor in self.checker.epochs[&parent].retired_epochs.iter().chain([&parent]) {
+        for &ancestor in self.checker.epochs[&parent].lineage.retired_epochs.iter().chain([&parent]) {
             assert!(
                 self.checker.includes_epoch(epoch, ancestor),
                 "the epoch {epoch} does not retire {ancestor}"
@@ -247,7 +247,11 @@ impl World {
         let Some((started_at, epoch)) = nodes[&host].quarantine else { return false };
         serving_ends.iter().any(|(&(peer, rival), &end)| {
             end >= started_at
-                && self.checker.epochs.get(&epoch).is_some_and(|own| own.retired_epochs.contains(&rival))
+                && self
+                    .checker
+                    .epochs
+                    .get(&epoch)
+                    .is_some_and(|own| own.lineage.retired_epochs.contains(&rival))
                 && self.checker.has_entry_outside(rival, &self.servers[peer].disk, epoch)
         })
     }

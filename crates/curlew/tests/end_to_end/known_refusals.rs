@@ -1,6 +1,5 @@
 //! Open bugs that refuse a stored application, a cursor or a command. Each test asserts the right behaviour.
 
-use std::io::{BufRead, BufReader};
 use std::process::Command;
 
 use curlew_protocol::link::{NodeStatus, Role};
@@ -23,28 +22,6 @@ fn a_stored_application_gets_no_context_member_of_a_later_release() {
     assert_eq!(admin.call("getCurrency", json!({ "member": "config" })), "EUR");
     let body = admin.send("getCurrency", json!({ "member": "env" })).body;
     assert_eq!(body["result"], "EUR", "known issue: ctx.env replaces the application's own: {body}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: no gap notice")]
-fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
-    let (mut cluster, admin) = start_cluster(2);
-    cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
-    // Each node recovers alone, and the second never hears of the first's epoch.
-    let [cursor, _] = [(0, "--lost=n2"), (1, "--lost=n1")].map(|(index, flag)| {
-        cluster.nodes_mut()[1 - index].kill().unwrap();
-        cluster.nodes_mut()[index].start().unwrap();
-        cluster.wait_for_statuses("the node to answer", |statuses| statuses[index].clone()).unwrap();
-        cluster.run_admin_command(["recover", "--accept-data-loss", flag]).unwrap();
-        cluster.wait_for_leader().unwrap();
-        let response = admin.with_url(&cluster.urls()[index]).send("increment", "{}");
-        response.body["cursor"].as_str().unwrap().to_owned()
-    });
-    let request = create_http_client().get(format!("{}/v1/events?room=zone:1", cluster.urls()[1]));
-    let request = request.bearer_auth(cluster.mint_admin_token().unwrap()).header("Last-Event-ID", cursor);
-    let mut lines = BufReader::new(request.send().unwrap()).lines().map(Result::unwrap);
-    let line = lines.find(|line| line == "event: gap" || line.contains("unknown_epoch")).unwrap();
-    assert_eq!(line, "event: gap", "known issue: no gap notice follows a cursor of an abandoned epoch");
 }
 
 #[test]

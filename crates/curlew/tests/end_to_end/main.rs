@@ -20,6 +20,7 @@ mod local;
 mod monitoring;
 mod pauses;
 mod processes;
+mod recoveries;
 mod rooms;
 mod schema;
 mod security;
