@@ -61,10 +61,17 @@ pub(crate) fn explain_unconfirmed_cluster(context: &Context) -> Option<String> {
     }
     let has_answered =
         |name| reports.clone().any(|(other, report)| other == name && !peers.is_foreign(report));
-    let is_confirmed =
-        |name| name == &config.name || peers.get_newest().has_had_name(name) || has_answered(name);
+    let is_listed = |name| !config.has_foreign_settings && peers.get_newest().has_had_name(name);
+    let is_confirmed = |name| name == &config.name || is_listed(name) || has_answered(name);
     let names = config.peers.keys().filter(|name| !is_confirmed(*name));
     (!peers.get_newest().is_empty() && 2 * names.clone().count() >= config.peers.len()).then(|| {
+        if config.has_foreign_settings {
+            return format!(
+                "its data directory last served with another secret and other addresses, and no answer from {} confirms \
+                 its cluster; start them, or if the directory is the right one, delete its node-settings.json and restart",
+                join_names(names)
+            );
+        }
         format!(
             "no answer from {}, which --peers lists and this node's membership lacks, confirms its cluster, so its \
              data directory may be old or another cluster's; start them, correct --peers, or empty the directory",

@@ -13,6 +13,8 @@ pub struct Config {
     pub name: NodeName,
     /// The `--peers` list, with this node in it. An address here overrides the membership's.
     pub peers: BTreeMap<NodeName, String>,
+    /// The data directory last served under settings that have nothing in common with these, so it may be another cluster's.
+    pub has_foreign_settings: bool,
     /// The source of Raft ids, boot ids and epochs. **It must differ at every start of every node.**
     pub seed: u64,
     /// The timers.

@@ -8,6 +8,7 @@ mod crash_report;
 mod credential_budget;
 mod direct_writer;
 pub mod disk;
+mod directory_settings;
 mod dispatcher;
 mod egress;
 mod environment_file;

@@ -21,6 +21,7 @@ use signal_hook::iterator::Signals;
 use crate::connector::NodeConnector;
 use crate::crash_report::start_crash_reporter;
 use crate::credential_budget::CredentialBudget;
+use crate::directory_settings::SettingsFile;
 use crate::disk::FileDisk;
 use crate::dispatcher::{Dispatcher, ProcessEvent};
 use crate::egress::Egress;
@@ -67,7 +68,7 @@ const LOWEST_PRIORITY: i32 = 19;
 /// [`finish_logging`](crate::finish_logging), and exits the process.
 pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
     curlew_btree::set_hash_seed(rand::random());
-    let config = options.create_replica_config()?;
+    let mut config = options.create_replica_config()?;
     let metrics = prepare_process(&options.server)?;
     if config.size_limit.memory_bytes < MIN_HUGE_PAGE_MEMORY_BYTES {
         disable_huge_pages();
@@ -82,6 +83,8 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
              its inode numbers differ; never restore a copy, and empty the directory instead"
         );
     }
+    let settings_file = SettingsFile::open(&options.data_dir, config.peers.values(), secret.clone());
+    config.has_foreign_settings = settings_file.is_foreign();
     let peer_socket = bind_socket(&options.peer_listen)?;
     let transport_config = TransportConfig {
         advertised_address: config.peers.get(&config.name).cloned(),
@@ -135,6 +138,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         metrics,
     )?;
     start_storage_machines(&config, disk, transport_config, peer_socket, tokens, &dispatcher)?;
+    settings_file.watch_settings(Arc::clone(&dispatcher));
 
     let (mut signals, signal_dispatcher) = (Signals::new([SIGTERM, SIGINT])?, Arc::clone(&dispatcher));
     spawn_thread("signals", move || {

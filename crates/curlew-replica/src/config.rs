@@ -28,6 +28,8 @@ pub struct ReplicaConfig {
     pub leader_priority: u32,
     /// The `--peers` list, with this node in it.
     pub peers: BTreeMap<NodeName, String>,
+    /// See [`curlew_consensus::Config::has_foreign_settings`].
+    pub has_foreign_settings: bool,
     /// The URL for clients that the node reports to the other members.
     pub client_url: Option<String>,
     /// Seeds everything that the replica draws. It must be secret, and differ at every start.
@@ -68,6 +70,7 @@ impl ReplicaConfig {
             release: Release::get_current(),
             zone: None,
             leader_priority: 0,
+has_foreign_settings: false,
             peers,
             seed,
             client_url: None,

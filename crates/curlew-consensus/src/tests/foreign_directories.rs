@@ -100,10 +100,43 @@ fn check_unknown_silent_peers_prevent_service(mut cluster: Cluster) {
     }
 }
 
-/// While its peers are silent, this node has the files, flags and messages of the one in the next test.
+#[test]
+fn sole_voter_of_another_cluster_with_the_same_names_does_not_serve() {
+    let (other, mut cluster) = (start_sole_voter(), Cluster::start(3, 1));
+    cluster.accepts_data_loss = true;
+    cluster.isolate(&[0]);
+    cluster.nodes[0].has_foreign_settings = true;
+    start_on_foreign_directory(&mut cluster, &other, 0);
+    assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0) || cluster.get_status(0).has_majority));
+    assert!(get_reason(&cluster, 0).contains("node-settings.json"));
+    cluster.heal();
+    assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));
+}
+
+#[test]
+fn directories_with_new_settings_serve_once_most_peers_or_a_recovery_confirm_them() {
+    for is_recovered in [false, true] {
+        let mut cluster = Cluster::start(3, 1);
+        for index in 0..3 {
+            cluster.kill(index);
+            cluster.nodes[index].has_foreign_settings = true;
+        }
+        cluster.restart(0);
+        if is_recovered {
+            recover_on(&mut cluster, 0);
+        } else {
+            cluster.restart(1);
+        }
+        cluster.wait_until("n0 serves", |cluster| cluster.is_ready(0));
+        cluster.commit(1);
+    }
+}
+
+/// The clusters share their secret or an address. While its peers are silent, this node has the files, flags and messages
+/// of the one in the next test, after a change of the other setting.
 #[test]
 #[should_panic(expected = "known issue: a node serves the directory of another cluster")]
-fn sole_voter_of_another_cluster_with_the_same_names_does_not_serve() {
+fn sole_voter_of_another_cluster_with_the_same_names_and_secret_does_not_serve() {
     let (other, mut cluster) = (start_sole_voter(), Cluster::start(3, 1));
     cluster.accepts_data_loss = true;
     cluster.isolate(&[0]);

@@ -67,6 +67,7 @@ pub struct Node {
     pub name: NodeName,
     pub peers: BTreeMap<NodeName, String>,
     pub leader_priority: u32,
+    pub has_foreign_settings: bool,
     pub max_cluster_version: ClusterVersion,
     pub disk: MemoryDisk,
     pub checkpoint: Checkpoint,
@@ -122,6 +123,7 @@ impl Node {
             checkpoint: Checkpoint::Absent,
             process: None,
             leader_priority: 0,
+has_foreign_settings: false,
             max_cluster_version: ClusterVersion::LATEST,
             start_count: 0,
             sync_latency: Duration::from_millis(1),
@@ -151,6 +153,7 @@ impl Node {
             seed,
             timeouts: Timeouts::default(),
             leader_priority: self.leader_priority,
+has_foreign_settings: self.has_foreign_settings,
             max_cluster_version: self.max_cluster_version,
             read_seq_range,
         };
