@@ -44,30 +44,37 @@ struct EpochWriter {
 }
 
 impl EpochFiles {
-    /// Reads the files of the gateway with the client address `listen` from `directory`, which it creates if necessary. A node's
-    /// directory has only one gateway, which passes a constant.
+    /// Reads the files in `directory`, which it creates if necessary. Gateways may share it, so each writes under its client
+    /// address `listen`. That address may change, so each reads all files. A damaged file of `listen` is an error.
     pub fn open(directory: &Path, listen: &str) -> Result<Self, NodeError> {
+        Self::read_directory(directory, listen, true)
+    }
+
+    /// Opens the files of a node's gateway. A node starts on a damaged disk, in order to repair it, so it skips a damaged file.
+    pub fn open_embedded(data_directory: &Path) -> Result<Self, NodeError> {
+        Self::read_directory(data_directory, "embedded", false)
+    }
+
+    fn read_directory(directory: &Path, listen: &str, needs_own_files: bool) -> Result<Self, NodeError> {
         let create_error = |path: &Path, reason| NodeError::EpochFile { path: path.into(), reason };
         // A data directory may hold no other foreign file.
-        let prefix = format!(
-            "{NODE_FILE_PREFIX}gateway-{}-",
-            listen.replace(|c: char| !c.is_ascii_alphanumeric(), "_")
-        );
+        let common_prefix = format!("{NODE_FILE_PREFIX}gateway-");
+        let prefix = format!("{common_prefix}{}-", listen.replace(|c: char| !c.is_ascii_alphanumeric(), "_"));
         let entries = fs::create_dir_all(directory).and_then(|()| fs::read_dir(directory)?.collect());
         let entries: Vec<fs::DirEntry> = entries.map_err(|reason| create_error(directory, reason))?;
         let mut initial_lineages = Vec::new();
         for entry in entries {
-            if entry
-                .file_name()
-                .to_str()
-                .is_some_and(|name| name.starts_with(&prefix) && name.ends_with(SUFFIX))
-            {
-                let path = entry.path();
-                let lineage =
-                    fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Lineage>(&bytes)?));
-                let lineage = lineage.map_err(|reason| create_error(&path, reason))?;
-                tracing::info!(file = %path.display(), "the gateway has served epoch {}, and uses no earlier one", lineage.epoch);
-                initial_lineages.push(lineage);
+            let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
+            if !name.starts_with(&common_prefix) || !name.ends_with(SUFFIX) {
+                continue;
+            }
+            match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Lineage>(&bytes)?)) {
+                Ok(lineage) => {
+                    tracing::info!(file = %path.display(), "the gateway has served epoch {}, and uses no earlier one", lineage.epoch);
+                    initial_lineages.push(lineage);
+                }
+                Err(reason) if needs_own_files && name.starts_with(&prefix) => return Err(create_error(&path, reason)),
+                Err(reason) => tracing::error!("{}", create_error(&path, reason)),
             }
         }
         let writer = EpochWriter {
@@ -156,12 +163,12 @@ fn retry_writes(writer: &Weak<Mutex<EpochWriter>>) {
 }
 
 impl EpochStore for EpochFiles {
-    fn get_initial_lineage(&self, cluster_id: u64) -> Option<&Lineage> {
-        self.initial_lineages.iter().find(|lineage| lineage.cluster_id == cluster_id)
+    fn get_initial_lineages(&self) -> &[Lineage] {
+        &self.initial_lineages
     }
 
     fn store_lineage(&self, lineage: &Lineage) {
-        if self.get_initial_lineage(lineage.cluster_id) == Some(lineage) {
+        if self.initial_lineages.contains(lineage) {
             return;
         }
         let mut writer = self.writer.lock();
@@ -187,7 +194,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_gateway_reads_its_own_newest_epoch_of_each_cluster_and_refuses_a_damaged_file() {
+    fn a_gateway_reads_the_newest_epoch_of_each_cluster_at_any_address_and_refuses_its_damaged_file() {
         let directory = tempfile::tempdir().unwrap();
         let open_files = |listen| EpochFiles::open(directory.path(), listen);
         let create_lineage =
@@ -196,16 +203,26 @@ mod tests {
             [create_lineage(u64::MAX, 2), create_lineage(7, 3), create_lineage(u64::MAX, u64::MAX)];
         lineages.iter().for_each(|lineage| open_files("[::]:7400").unwrap().store_lineage(lineage));
 
-        let files = open_files("[::]:7400").unwrap();
-        assert_eq!(
-            [7, u64::MAX].map(|id| files.get_initial_lineage(id)),
-            [Some(&lineages[1]), Some(&lineages[2])]
-        );
-        assert_eq!(open_files("[::]:740").unwrap().get_initial_lineage(7), None);
+        for listen in ["[::]:7400", "0.0.0.0:443"] {
+            let mut stored = open_files(listen).unwrap().initial_lineages;
+            stored.sort_by_key(|lineage| lineage.cluster_id);
+            assert_eq!(stored, lineages[1..], "{listen}");
+        }
 
         let path = fs::read_dir(directory.path()).unwrap().next().unwrap().unwrap().path();
         fs::write(&path, "{").unwrap();
         assert!(open_files("[::]:7400").unwrap_err().to_string().contains(path.to_str().unwrap()));
+        assert_eq!(open_files("0.0.0.0:443").unwrap().initial_lineages.len(), 1);
+    }
+
+    #[test]
+    fn the_gateway_of_a_node_replaces_its_damaged_file() {
+        let (directory, lineage) = (tempfile::tempdir().unwrap(), create_recovered_lineage(2));
+        let open_files = || EpochFiles::open_embedded(directory.path()).unwrap();
+        open_files().store_lineage(&lineage);
+        fs::write(fs::read_dir(directory.path()).unwrap().next().unwrap().unwrap().path(), "{").unwrap();
+        open_files().store_lineage(&lineage);
+        assert_eq!(open_files().initial_lineages, [lineage]);
     }
 
     fn create_recovered_lineage(epoch: u64) -> Lineage {
@@ -213,7 +230,7 @@ mod tests {
     }
 
     fn read_lineage(directory: &Path) -> Option<Lineage> {
-        EpochFiles::open(directory, "gateway").unwrap().get_initial_lineage(7).cloned()
+        EpochFiles::open(directory, "gateway").unwrap().initial_lineages.pop()
     }
 
     #[test]

@@ -126,8 +126,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         node_authority: None,
     };
     let gateway_bytes = options.read_memory_bytes().map(|bytes| bytes / EMBEDDED_GATEWAY_MEMORY_DIVISOR);
-    // A node starts on a damaged disk, in order to repair it.
-    let epoch_files = EpochFiles::open(&options.data_dir, "embedded");
+    let epoch_files = EpochFiles::open_embedded(&options.data_dir);
     let gateway = start_gateway(
         &options.server,
         Topology::Embedded,

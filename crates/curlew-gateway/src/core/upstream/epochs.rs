@@ -11,8 +11,8 @@ use curlew_types::{Epoch, Lineage};
 
 /// Keeps the recovered epochs that a gateway has followed across its restarts.
 pub trait EpochStore: std::fmt::Debug + Send + Sync {
-    /// Returns the epoch of the cluster with `cluster_id` that an earlier process stored.
-    fn get_initial_lineage(&self, cluster_id: u64) -> Option<&Lineage>;
+    /// Returns the epochs that earlier processes stored, of any cluster.
+    fn get_initial_lineages(&self) -> &[Lineage];
 
     /// Makes `lineage` durable. No shard serves its epoch before this returns.
     fn store_lineage(&self, lineage: &Lineage);
@@ -75,8 +75,7 @@ impl FollowedEpoch {
 
     /// Returns why the node of `status` must not be used, if it lacks an epoch that the gateway has served.
     pub fn explain_refusal(&self, status: &LinkStatus) -> Option<String> {
-        let stored =
-            self.shared.store.as_ref().and_then(|store| store.get_initial_lineage(status.lineage.cluster_id));
+        let stored = self.shared.store.iter().flat_map(|store| store.get_initial_lineages());
         let served = self.lineage.iter().chain(stored).find(|served| lacks_epoch(&status.lineage, served))?;
         Some(format!(
             "the gateway has served epoch {}, which the epoch of {} has not retired; if that recovery was abandoned, \
