@@ -143,6 +143,7 @@ fn create_node(config: Config, now: Duration) -> Node {
         candidacy,
         tail_requests: Default::default(),
         unconfirmed_cluster_reason: None,
+        first_unconfirmed_seq: None,
     }
 }
 

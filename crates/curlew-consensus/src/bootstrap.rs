@@ -144,6 +144,8 @@ pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
     tracing::warn!(last_index = last.index, "forced recovery: starting a new epoch from this node's log");
     let position = LogPosition { term: plan.term, index: last.index + 1 };
     assign_first_voter(context, &mut membership, position, |name| plan.awaited_names.contains(name));
+    node.first_unconfirmed_seq =
+        group.get_log().find_first_seq_after(group.get_commit_index(), context.config.read_seq_range);
     start_history(node, Arc::new(membership));
 }
 

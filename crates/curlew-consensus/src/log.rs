@@ -118,6 +118,10 @@ impl Log {
             .map(|entry| &entry.data)
     }
 
+    pub fn find_first_seq_after(&self, index: u64, read_seq_range: ReadSeqRange) -> Option<u64> {
+        Some(read_seq_range(self.list_data_after(index).next()?)?.0)
+    }
+
     pub fn find_last_seq(&self, read_seq_range: ReadSeqRange) -> Option<u64> {
         Some(read_seq_range(self.list_data_after(0).next_back()?)?.1)
     }

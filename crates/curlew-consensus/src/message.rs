@@ -416,6 +416,9 @@ pub(crate) struct Report {
     /// See [`crate::trust::Trust::find_uncommitted_suffix`].
     #[serde(default)]
     pub uncommitted_after: Option<LogPosition>,
+    /// See [`crate::node::Node::first_unconfirmed_seq`].
+    #[serde(default)]
+    pub first_unconfirmed_seq: Option<u64>,
     /// The newest cluster version that the sender supports. The default is that of release 0.4.0.
     #[serde(default)]
     pub max_cluster_version: ClusterVersion,

@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub candidacy: Candidacy,
     /// `explain_unconfirmed_cluster` as of the last maintenance, which follows every report. Each status needs it.
     pub unconfirmed_cluster_reason: Option<String>,
+    /// The first record that was not known to be committed when this boot last started a recovered epoch.
+    pub first_unconfirmed_seq: Option<u64>,
 }
 
 impl Node {
@@ -339,6 +341,7 @@ impl Node {
             has_unused_epoch: self.has_unused_epoch(),
             is_confirmed: self.may_vote() && !trust.is_unconfirmed(),
             uncommitted_after: trust.find_uncommitted_suffix(group),
+            first_unconfirmed_seq: self.first_unconfirmed_seq,
             ..Report::default()
         }
     }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_protocol::admin::RecoverReport;
-use curlew_types::{Epoch, NodeName, Seq};
+use curlew_types::{Cursor, Epoch, NodeName, Seq};
 
 use crate::error::AdminError;
 use crate::membership::{History, LogPosition, Membership};
@@ -282,6 +282,11 @@ impl Recovery {
             None => Ok(Some(Vec::new())),
             Some(report) if report.log_end.0 == plan.history && report.is_participating() => {
                 self.report.last_seq = report.forks.last().and_then(|fork| fork.last_seq).map(Seq);
+                let first_seq = report.first_unconfirmed_seq.filter(|_| plan.may_lose_records);
+                self.report.confirmed_end = first_seq.map(|seq| Cursor {
+                    branch: None,
+                    ..Cursor::end_of(Epoch(plan.history.epoch), Seq(seq.saturating_sub(1)))
+                });
                 Ok(None)
             }
             Some(report)

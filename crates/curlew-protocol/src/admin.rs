@@ -10,7 +10,7 @@ mod bulk;
 mod log_reader;
 mod upgrade;
 
-use curlew_types::{Branch, EndedBranches, Epoch, NodeName, Seq};
+use curlew_types::{Cursor, Branch, EndedBranches, Epoch, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::{ArchiveRequest, BatchPage, LogHead};
@@ -153,6 +153,10 @@ pub struct ReadmitReport {
 pub struct RecoverReport {
     /// The last record that the new epoch has kept, or `None` if the retained log holds no record.
     pub last_seq: Option<Seq>,
+    /// The end of the record before those that the recovery committed, if the lost members may have replaced them.
+    /// It has the new epoch, and no branch.
+    #[serde(default)]
+    pub confirmed_end: Option<Cursor>,
     /// The replicas that became voters, because no voter was left.
     pub promoted: Vec<NodeName>,
 }

@@ -1,9 +1,11 @@
 //! What clients, gateways and the operator get after forced recoveries.
 
 use std::io::{BufRead, BufReader};
+use std::time::Duration;
 
 use curlew_launcher::LocalCluster;
 
+use crate::commands::create_admin_command;
 use crate::support::*;
 
 /// Starts node `index` of two, once the other is down, and waits until it answers.
@@ -51,4 +53,24 @@ fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
     start_alone(&mut cluster, 0);
     cluster.wait_for_leader().unwrap();
     assert_contains(read_resume_verdict(&cluster, &cluster.nodes()[0].url(), &later_cursor), "unknown_epoch");
+}
+
+#[test]
+fn a_recovery_names_the_serial_keys_of_the_unconfirmed_records_that_it_commits() {
+    // The leader takes calls for as long as its election timeout after it has lost its follower.
+    let mut cluster = start_cluster_with_flags(2, &["--election-timeout-ms=2000"]);
+    cluster.run_admin_command(["leader", "transfer", "n1"]).unwrap();
+    let (url, token) = (cluster.nodes()[0].url(), cluster.mint_admin_token().unwrap());
+    let create_job = |timeout| {
+        let request = create_http_client().post(format!("{url}/v1/call/createJob")).bearer_auth(&token);
+        request.body(r#"{"zone": 1}"#).timeout(timeout).send().map(|response| response.status())
+    };
+    assert_eq!(create_job(TIMEOUT).unwrap(), 200);
+    cluster.nodes_mut()[1].pause().unwrap();
+    assert!(create_job(Duration::from_secs(1)).is_err());
+    cluster.nodes_mut()[1].kill().unwrap();
+
+    let output = create_admin_command(&cluster, &["recover", "--accept-data-loss", "--lost=n2"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_contains(String::from_utf8(output.stderr).unwrap(), r#"these serial keys of "jobs": 2."#);
 }

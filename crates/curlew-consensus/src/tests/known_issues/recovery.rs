@@ -55,6 +55,19 @@ fn recovery_commits_no_entry_that_the_lost_majority_had_replaced() {
 }
 
 #[test]
+fn recovery_reports_where_the_unconfirmed_records_start() {
+    for unconfirmed_count in [0, 3] {
+        let (mut cluster, [leader, ..]) = start_cluster::<3>();
+        let confirmed_seq = cluster.get_process(leader).state.last_seq;
+        cluster.isolate(&[leader]);
+        (0..unconfirmed_count).for_each(|_| _ = cluster.propose(leader).unwrap());
+        recover_on(&mut cluster, leader);
+        let reported_seq = cluster.recover_report.confirmed_end.map(|end| end.position.seq.0);
+        assert_eq!(reported_seq, (unconfirmed_count > 0).then_some(confirmed_seq));
+    }
+}
+
+#[test]
 fn recovery_reports_the_seq_of_a_standby_that_has_only_a_checkpoint() {
     let (mut cluster, [leader, ..]) = start_cluster::<3>();
     let expected_seq = cluster.get_process(leader).state.last_seq;
