@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use curlew_paths::is_clearly_slower;
 use curlew_storage::LogEntry;
-use curlew_types::{ClusterVersion, LogIndex};
+use curlew_types::{Branch, EndedBranches, ClusterVersion, LogIndex};
 
 use crate::api::{Output, WriteId};
 use crate::context::Context;
@@ -76,6 +76,8 @@ pub(crate) struct Applier {
     cluster_version: Option<ClusterVersion>,
     /// The last record through `indexes.applied`, if there is one.
     pub applied_seq: Option<u64>,
+    /// The branches that have ended before that record, and its own.
+    pub branches: Option<(EndedBranches, Branch)>,
 }
 
 impl Applier {

@@ -119,7 +119,8 @@ pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
     if !is_chosen || !keep_abandoned_files(node, None) {
         return;
     }
-    let Node { context, group, applier, .. } = node;
+    let last_seq = node.find_last_seq();
+    let Node { context, group, .. } = node;
     let (logged, last) = (group.get_log_end_membership(), group.get_log().get_last());
     // The operator has chosen this directory.
     context.peers.forget_foreign_reports();
@@ -137,9 +138,6 @@ pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
     membership.formed_histories = plan.formed_histories;
     membership.may_have_lost_records = plan.may_lose_records;
     membership.outgoing_voters.clear();
-    let is_applied = applier.get_indexes().applied >= group.get_log().get_evicted_index();
-    let last_seq = group.get_log().find_last_seq(context.config.read_seq_range);
-    let last_seq = last_seq.or(applier.applied_seq.filter(|_| is_applied));
     membership.forks = [&logged.forks[..], &[Fork { history: logged.history, last, last_seq }]].concat();
     tracing::warn!(last_index = last.index, "forced recovery: starting a new epoch from this node's log");
     let position = LogPosition { term: plan.term, index: last.index + 1 };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_storage::LogEntry;
-use curlew_types::{ClusterVersion, LogIndex, NodeName, Term};
+use curlew_types::{Branch, EndedBranches, ClusterVersion, LogIndex, NodeName, Term};
 
 use crate::admin::{Operations, Request};
 use crate::api::{Output, Status, WriteId};
@@ -226,6 +226,11 @@ impl Consensus {
     /// Notes the last record of the applied state. Call it after the start, an install and [`Self::handle_applied`].
     pub fn record_applied_seq(&mut self, seq: u64) {
         self.node.applier.applied_seq = Some(seq).filter(|seq| *seq > 0);
+    }
+
+    /// Notes the branches of the applied state. Call it after the start, an install and each change of `current`.
+    pub fn record_branches(&mut self, ended: EndedBranches, current: Option<Branch>) {
+        self.node.applier.branches = current.map(|current| (ended, current));
     }
 
     /// Notes that the applier has applied every entry up to `index`.

@@ -225,6 +225,13 @@ impl Node {
         self.context.needs_maintenance = true;
     }
 
+    /// Returns the last record of the log, or else of the applied state if no later one is evicted.
+    pub fn find_last_seq(&self) -> Option<u64> {
+        let log = self.group.get_log();
+        let is_applied = self.applier.get_indexes().applied >= log.get_evicted_index();
+        log.find_last_seq(self.context.config.read_seq_range).or(self.applier.applied_seq.filter(|_| is_applied))
+    }
+
     /// A node without a WAL stores no seal. It has no id either, so it cannot acknowledge anything.
     pub fn is_seal_durable(&self) -> bool {
         (self.writes.is_wal_abandoned() || self.writes.is_everything_durable(&self.group))

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::admin::ReadmitReport;
-use curlew_types::Epoch;
+use curlew_protocol::admin::{ReadmitReport, ReadmittedHistory};
+use curlew_types::{Epoch, Seq};
 
 use crate::api::Output;
 use crate::applier::{Activity, CheckpointNeed};
@@ -151,6 +151,13 @@ fn is_log_compatible(node: &Node, membership: &Membership) -> bool {
     last.index == 0 || (is_continued && !node.trust.get_damage().is_forked)
 }
 
+/// Returns [`ReadmitReport::history`].
+fn describe_history(node: &Node, next_epoch: Epoch) -> Option<ReadmittedHistory> {
+    let (mut branches, current) = node.applier.branches.clone()?;
+    branches.push(current, Seq(node.applier.applied_seq?));
+    Some(ReadmittedHistory { branches, last_seq: Seq(node.find_last_seq()?), next_epoch })
+}
+
 fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<ReadmitReport>, AdminError> {
     let (name, &Damage { is_forked, has_read_error, .. }) =
         (node.context.config.name.clone(), node.trust.get_damage());
@@ -167,7 +174,7 @@ fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<R
         return Err(AdminError::DiskFull(name));
     }
     sealing::update_seal(node, |_| {});
-    let mut report = ReadmitReport { kept_prefix: None, missing_record_count: Some(0) };
+    let mut report = ReadmitReport { missing_record_count: Some(0), ..ReadmitReport::default() };
     if node.get_own_history().is_some_and(|own| own != target.history) || is_forked {
         let kept_prefix @ Some(_) = keep_files(node) else { return Ok(None) };
         let (log, logged) = (node.group.get_log(), node.group.get_log_end_membership());
@@ -180,8 +187,9 @@ fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<R
             target_terms.fold(0, u64::max),
             node.context.config.read_seq_range,
         );
-        let missing_record_count = count.filter(|_| !is_forked && !node.writes.is_wal_abandoned());
-        report = ReadmitReport { kept_prefix, missing_record_count };
+        let is_countable = !is_forked && !node.writes.is_wal_abandoned();
+        let history = if is_countable && count.is_none() { describe_history(node, target.get_epoch()) } else { None };
+        report = ReadmitReport { kept_prefix, missing_record_count: count.filter(|_| is_countable), history };
     }
     sealing::set_successor(node, target.history.epoch);
     node.learn_membership(&target);

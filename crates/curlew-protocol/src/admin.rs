@@ -145,6 +145,35 @@ pub struct ReadmitReport {
     pub kept_prefix: Option<String>,
     /// How many of the node's records the cluster lacks, or `None` if the logs no longer show that.
     pub missing_record_count: Option<u64>,
+    /// What [`Self::count_records_outside`] needs in place of that count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<ReadmittedHistory>,
+}
+
+/// The records that a readmitted node gives up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct ReadmittedHistory {
+    /// The branches through its last applied record.
+    pub branches: EndedBranches,
+    /// The last record of its log.
+    pub last_seq: Seq,
+    /// The epoch that it joins.
+    pub next_epoch: Epoch,
+}
+
+impl ReadmitReport {
+    /// Counts the node's records that the history of `page` lacks, if the branches show where the two diverge.
+    pub fn count_records_outside(&self, page: LogPage) -> Option<u64> {
+        let ReadmittedHistory { branches, last_seq, .. } =
+            self.history.as_ref().filter(|history| history.next_epoch == page.epoch)?;
+        let mut cluster_branches = page.ended_branches;
+        cluster_branches.push(page.branch?, page.applied_seq);
+        let shared_seq = branches.find_last_shared_seq(&cluster_branches)?;
+        // The branches of records that the node has not applied are unknown.
+        let is_certain = shared_seq == *last_seq || Some(shared_seq) < branches.get_last_seq();
+        last_seq.0.checked_sub(shared_seq.0).filter(|_| is_certain)
+    }
 }
 
 /// The response to [`AdminRequest::Recover`].

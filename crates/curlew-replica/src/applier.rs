@@ -176,6 +176,11 @@ impl Applier {
         self.is_paused
     }
 
+    fn report_branches(&self, outbox: &mut Outbox) {
+        let (ended, current) = (self.version.read_ended_branches(), self.version.cursor().branch);
+        outbox.push(Output::Driver(DriverInput::BranchChanged(ended, current)));
+    }
+
     fn publish_to_executor(&self, now: Duration, outbox: &mut Outbox) {
         if self.is_executor_subscribed {
             let delay = self
@@ -209,6 +214,7 @@ impl Applier {
                     ..Self::new(state, applied.clone(), self.state_config, outbox)
                 };
                 outbox.push(Output::Driver(DriverInput::StateReplaced(applied, self.version.seq())));
+                self.report_branches(outbox);
             }
             Err(error) => outbox.push(Output::Fatal(format!("cannot load the received checkpoint: {error}"))),
         }
@@ -262,7 +268,11 @@ impl StateMachine for Applier {
             }
         }
         // The commit point for clients: only a published version's records are answered and emitted.
+        let previous_branch = self.version.cursor().branch;
         self.version = self.state.publish();
+        if self.version.cursor().branch != previous_branch {
+            self.report_branches(outbox);
+        }
         let (version, index) = (self.version.clone(), self.applied.index);
         outbox.push(Output::Router(RouterInput::Applied { version, index, records: Some(records) }));
         self.publish_to_executor(now.monotonic, outbox);

@@ -82,7 +82,9 @@ has_foreign_settings: config.has_foreign_settings,
         read_seq_range,
     };
     let mut consensus = Consensus::new(consensus_config, log, local_checkpoint, read_clock())?;
-    consensus.record_applied_seq(state.publish().seq().0);
+    let version = state.publish();
+    consensus.record_applied_seq(version.seq().0);
+    consensus.record_branches(version.read_ended_branches(), version.cursor().branch);
     if let Some(wal) = wal.as_mut().filter(|_| consensus.has_resumed_wal()) {
         wal.repair()?;
     }

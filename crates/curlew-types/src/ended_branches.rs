@@ -33,6 +33,18 @@ impl EndedBranches {
         self.0.get(self.0.partition_point(|(_, last_seq)| *last_seq < seq)).map(|(branch, _)| *branch)
     }
 
+    /// Returns the last record of the last branch.
+    pub fn get_last_seq(&self) -> Option<Seq> {
+        Some(self.0.last()?.1)
+    }
+
+    /// Returns the last record that these branches share with `other`, if both remember a named branch.
+    pub fn find_last_shared_seq(&self, other: &Self) -> Option<Seq> {
+        self.0.iter().rev().filter(|(branch, _)| branch.is_random()).find_map(|(branch, last_seq)| {
+            other.0.iter().rfind(|(name, _)| name == branch).map(|(_, other_seq)| *last_seq.min(other_seq))
+        })
+    }
+
     /// Returns whether `cursor` has only an epoch and a sequence number. That is the form of [`Branch::FIRST`], and
     /// names no branch in a history whose first record started a later one.
     pub fn is_plain_cursor(&self, cursor: Cursor) -> bool {
@@ -73,6 +85,21 @@ mod tests {
         }
         for text in ["9f-12-3-", "9f-12-3-7", "9f-12-3-0-0", "9f-12-2147483648-0", "9f-12-4294967295-0"] {
             assert!(text.parse::<Cursor>().is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn two_histories_share_the_records_through_the_earlier_end_of_their_last_common_branch() {
+        let create_branches = |ends: &[(u64, u64)]| {
+            let ends = ends.iter().map(|&(name, seq)| (Branch::from_random(name), Seq(seq)));
+            EndedBranches([(Branch::FIRST, Seq(0))].into_iter().chain(ends).collect())
+        };
+        let own = create_branches(&[(1, 4), (2, 9), (3, 20)]);
+        for (other_ends, expected) in
+            [(&[(1, 4), (2, 6), (4, 30)][..], Some(Seq(6))), (&[(1, 4), (2, 12)], Some(Seq(9))), (&[(5, 4)], None)]
+        {
+            let other = create_branches(other_ends);
+            assert_eq!([own.find_last_shared_seq(&other), other.find_last_shared_seq(&own)], [expected; 2]);
         }
     }
 

@@ -16,7 +16,7 @@ use curlew_consensus::{
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::{Batch, BatchId, Version};
 use curlew_storage::LogEntry;
-use curlew_types::{CallError, ClusterVersion, LogIndex, NodeName, Seq, SystemCode, Term};
+use curlew_types::{Branch, EndedBranches, CallError, ClusterVersion, LogIndex, NodeName, Seq, SystemCode, Term};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
@@ -71,6 +71,8 @@ pub enum DriverInput {
     DiskFull,
     /// The applier has applied this entry, and its state has this cluster version and last record.
     Applied(LogIndex, ClusterVersion, Seq),
+    /// The applier's state has left these branches, and is in that one.
+    BranchChanged(EndedBranches, Option<Branch>),
     /// The batch of this entry was executed on another state than the applier's.
     BatchSkipped(LogIndex),
     /// The router asks for a read barrier with this id.
@@ -418,6 +420,7 @@ impl StateMachine for Driver {
                 consensus.handle_applied(index);
                 consensus.record_applied_seq(seq.0);
             }
+            DriverInput::BranchChanged(ended, current) => consensus.record_branches(ended, current),
             DriverInput::ExecutorIdle => self.stall_detector.record_progress(now),
             // The router asks again if too many barriers are pending.
             DriverInput::RequestBarrier(id) => drop(consensus.request_read_barrier(now, id)),

@@ -1,7 +1,8 @@
 //! `curlew member`: lists and changes the cluster's members.
 
 use curlew_client::HttpClient;
-use curlew_protocol::admin::{AdminRequest, ReadmitReport};
+use curlew_protocol::admin::{AdminRequest, LogPage, ReadmitReport};
+use curlew_types::Seq;
 use serde::de::IgnoredAny;
 
 use super::status::format_members;
@@ -72,8 +73,14 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             (format!("added {name}"), AdminRequest::AddMember { name: name.into(), peer_address })
         }
         Action::Readmit { name } => {
-            let report =
+            let mut report: ReadmitReport =
                 client.send_admin(&AdminRequest::ReadmitMember { name: name.as_str().into() }).await?;
+            if report.history.is_some() {
+                // A page past the end of the log has only the cluster's branches. The readmission has succeeded without it.
+                let request = AdminRequest::ReadLog { from: Some(Seq(i64::MAX as u64)), epoch: None, tables: Vec::new() };
+                let page = client.send_admin::<LogPage>(&request).await.ok();
+                report.missing_record_count = page.and_then(|page| report.count_records_outside(page));
+            }
             return print_result(describe_readmission(&name, &report));
         }
         Action::Remove { name } => {

@@ -4,6 +4,8 @@ use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use curlew_launcher::LocalCluster;
+use curlew_protocol::link::{NodeStatus, Role};
+use serde_json::Value;
 
 use crate::commands::create_admin_command;
 use crate::support::*;
@@ -73,4 +75,42 @@ fn a_recovery_names_the_serial_keys_of_the_unconfirmed_records_that_it_commits()
     let output = create_admin_command(&cluster, &["recover", "--accept-data-loss", "--lost=n2"]).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_contains(String::from_utf8(output.stderr).unwrap(), r#"these serial keys of "jobs": 2."#);
+}
+
+fn parse_records(lines: &str) -> Vec<Value> {
+    lines.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+#[test]
+fn readmission_counts_the_missing_records_of_a_compacted_log_that_replaced_the_recovered_tail() {
+    let mut cluster = start_cluster_with_flags(3, &["--election-timeout-ms=2000", "--log-retention=1KiB"]);
+    cluster.run_admin_command(["leader", "transfer", "n1"]).unwrap();
+    let (admin, token, urls) =
+        (create_caller(&cluster, "root", "admin"), cluster.mint_admin_token().unwrap(), cluster.urls());
+    let shared_seq = admin.send("increment", "{}").body["seq"].as_u64().unwrap();
+    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.pause().unwrap());
+    let request = create_http_client().post(format!("{}/v1/call/increment", urls[0])).bearer_auth(&token);
+    assert!(request.body("{}").timeout(Duration::from_secs(1)).send().is_err());
+    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    cluster.run_admin_command(["recover", "--accept-data-loss", "--lost=n2,n3"]).unwrap();
+    cluster.wait_for_leader().unwrap();
+
+    cluster.nodes_mut()[0].pause().unwrap();
+    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.start().unwrap());
+    let get = |path: &str| create_http_client().get(format!("{}{path}", urls[1])).bearer_auth(&token).send();
+    wait_until("n2 serves", || get("/readyz").is_ok_and(|response| response.status() == 200));
+    wait_until("n2 has compacted the first record of the lost members", || {
+        (0..20).for_each(|_| drop(admin.with_url(&urls[1]).call("createJob", r#"{"zone": 1}"#)));
+        let records = parse_records(&get("/v1/log").unwrap().text().unwrap());
+        records.first().is_some_and(|oldest| oldest["seq"].as_u64() > Some(shared_seq + 10))
+    });
+    cluster.nodes_mut()[0].resume().unwrap();
+    let is_sealed = |status: &NodeStatus| status.role == Role::Sealed;
+    cluster.wait_for_statuses("n2 to be sealed", |statuses| statuses[1].clone().filter(is_sealed)).unwrap();
+
+    let report = cluster.run_admin_command(["member", "readmit", "n2"]).unwrap();
+    let kept_path = cluster.data_directory(1).join(report.rsplit_once("DIR/").unwrap().1.trim());
+    let kept_log = run_successful(cluster.create_command().args(["log", "--data-dir"]).arg(kept_path));
+    let last_seq = parse_records(&kept_log).last().unwrap()["seq"].as_u64().unwrap();
+    assert_contains(report, &format!("lacks {} of its records", last_seq - shared_seq));
 }

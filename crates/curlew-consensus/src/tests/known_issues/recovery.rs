@@ -2,7 +2,7 @@
 
 use crate::tests::cluster::seconds;
 use crate::tests::disk_faults::{compact_everywhere, start_cluster};
-use crate::tests::operator::{readmit_member, recover_on, wait_until_sealed};
+use crate::tests::operator::recover_on;
 use crate::tests::sealing::{commit_on, recover_beside_majority};
 
 #[test]
@@ -79,21 +79,4 @@ fn recovery_reports_the_seq_of_a_standby_that_has_only_a_checkpoint() {
     assert_eq!(cluster.get_process(standby).state.last_seq, expected_seq);
     let reported_seq = cluster.recover_report.last_seq.map(|seq| seq.0);
     assert_eq!(reported_seq, Some(expected_seq));
-}
-
-#[test]
-#[should_panic(expected = "known issue: the missing records are not counted")]
-fn readmission_counts_the_missing_records_of_a_compacted_log_that_replaced_the_recovered_tail() {
-    let (mut cluster, [recovered, majority @ ..]) = start_cluster::<3>();
-    cluster.isolate(&[recovered]);
-    (0..4).for_each(|_| _ = cluster.propose(recovered).unwrap());
-    recover_on(&mut cluster, recovered);
-    commit_on(&mut cluster, &majority, 6);
-    compact_everywhere(&mut cluster);
-    commit_on(&mut cluster, &majority, 1);
-    cluster.heal();
-    wait_until_sealed(&mut cluster, &majority);
-    let missing_count = readmit_member(&mut cluster, recovered, majority[0]).unwrap().missing_record_count;
-    assert!(matches!(missing_count, None | Some(7)), "missing_count is {missing_count:?}, expected 7");
-    assert_eq!(missing_count, Some(7), "known issue: the missing records are not counted");
 }
