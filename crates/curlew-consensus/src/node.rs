@@ -15,7 +15,7 @@ use crate::election::Election;
 use crate::group::{GroupState, RaftGroup};
 use crate::leader::Leadership;
 use crate::log::Log;
-use crate::membership::{AppliedState, History, MemberRole, Membership, NO_ID};
+use crate::membership::{AppliedState, Fork, History, MemberRole, Membership, NO_ID};
 use crate::message::{Body, Condition, Estimate, GroupMessage, Report};
 use crate::paths::Paths;
 use crate::peers::Reports;
@@ -246,8 +246,8 @@ impl Node {
                 && membership.is_formed())
     }
 
-    /// Returns whether this node alone votes in a recovered epoch, has added no entry with data to it, and has not served it since
-    /// its start. Giving up such an epoch loses no write.
+    /// Returns whether every quorum of a recovered epoch includes this node, which holds no record of it, and has not served it
+    /// since its start. Giving up such an epoch loses no write.
     pub fn has_unused_epoch(&self) -> bool {
         let logged = self.group.get_log_end_membership();
         let condition = self.trust.get_condition();
@@ -255,11 +255,18 @@ impl Node {
             let is_starting = seal.successor == Some(logged.history.epoch);
             condition.has_valid_id() && !is_starting && !seal.formed_histories.contains(&logged.history)
         });
+        let lacks_records = |fork: &Fork| {
+            let (log, start_index) = (self.group.get_log(), logged.get_start_index());
+            let last_index = log.find_last_nonempty(0).index;
+            // The second voter's admission adds configurations, and may give it a checkpoint.
+            let ends_without_batch = last_index == logged.position.index || last_index == log.get_base().index;
+            last_index == start_index
+                || (ends_without_batch && fork.last_seq.is_some() && self.find_last_seq() == fork.last_seq)
+        };
         is_inactive
             && logged.is_formed()
-            && !logged.forks.is_empty()
-            && logged.is_sole_voter(self.context.sender.id)
-            && self.group.get_log().find_last_nonempty(0).index == logged.get_start_index()
+            && !logged.has_quorum(|id, _| id != self.context.sender.id)
+            && logged.forks.last().is_some_and(lacks_records)
     }
 
     pub fn is_settled_voter(&self) -> bool {

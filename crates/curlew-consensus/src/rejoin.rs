@@ -57,6 +57,12 @@ impl Rejoin {
                 if node.group.get_leader_id() == NO_ID {
                     node.election.restart_timer(&mut node.context);
                 }
+            } else if was_unused
+                && !node.seal.is_sealed()
+                && node.context.run_time >= node.context.config.timeouts.quarantine
+            {
+                // The other voter is down or has given the epoch up, so the quarantine would never end.
+                sealing::seal_beside_serving_rival(node, was_unused);
             }
         }
         if self.repaired_id != node.context.sender.id && remove_repaired_files(node) {

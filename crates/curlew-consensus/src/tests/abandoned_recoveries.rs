@@ -1,7 +1,7 @@
 //! The node of a recovery is stopped, and later returns to the majority that the recovery left out.
 
 use super::cluster::{Cluster, milliseconds, seconds};
-use super::disk_faults::{get_reason, start_cluster, wipe};
+use super::disk_faults::{compact_everywhere, get_reason, start_cluster, wipe};
 use super::operator::{
     list_sealed, readmit_member, recover_on, run_recovery, start_recovery, wait_until_sealed,
 };
@@ -114,17 +114,57 @@ fn crash_during_the_readmission_of_an_unused_recovery_does_not_stop_the_majority
     }
 }
 
+/// Recovers the last `abandoned_count` nodes, which commit `write_count` proposals and stop. The others then write.
+fn abandon_recovery_of_last_nodes<const N: usize>(abandoned_count: usize, write_count: usize) -> (Cluster, Vec<usize>, Vec<usize>) {
+    let (mut cluster, nodes) = start_cluster::<N>();
+    let (majority, abandoned) = nodes.split_at(N - abandoned_count);
+    cluster.isolate(abandoned);
+    recover_on(&mut cluster, abandoned[0]);
+    cluster.wait_until("all vote", |cluster| abandoned.iter().all(|&index| cluster.is_ready(index)));
+    (0..write_count).for_each(|_| commit_on(&mut cluster, abandoned, 1));
+    abandoned[1..].iter().for_each(|&index| cluster.kill(index));
+    abandon_recovery(&mut cluster, abandoned[0], majority);
+    (cluster, majority.to_vec(), abandoned.to_vec())
+}
+
 #[test]
-#[should_panic(expected = "known issue: an abandoned recovery of two nodes stops the majority")]
 fn majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns() {
-    let (mut cluster, [majority @ .., first, second]) = start_cluster::<5>();
-    cluster.isolate(&[first, second]);
-    recover_on(&mut cluster, first);
-    cluster.kill(second);
-    abandon_recovery(&mut cluster, first, &majority);
-    [first, second].into_iter().for_each(|index| cluster.restart(index));
+    for (first, delay) in [0, 1].into_iter().flat_map(|first| [0, 500, 10_000].map(|ms| (first, milliseconds(ms)))) {
+        let (mut cluster, majority, abandoned) = abandon_recovery_of_last_nodes::<5>(2, 0);
+        let is_violated = |cluster: &Cluster| {
+            majority.iter().any(|&index| !cluster.is_ready(index)) || abandoned.iter().any(|&index| cluster.is_ready(index))
+        };
+        for (index, duration) in [(abandoned[first], delay), (abandoned[1 - first], seconds(10))] {
+            cluster.restart(index);
+            assert!(!cluster.run_until(duration, is_violated), "{}", cluster.describe());
+        }
+        assert_eq!(list_sealed(&cluster).len(), 2);
+
+        // The majority no longer holds the entry at which the recovery left it.
+        compact_everywhere(&mut cluster);
+        abandoned.iter().for_each(|&index| cluster.restart(index));
+        assert!(!cluster.run_until(seconds(10), is_violated), "{}", cluster.describe());
+        abandoned.iter().for_each(|&index| wipe(&mut cluster, index));
+        cluster.wait_until_converged();
+    }
+}
+
+#[test]
+fn both_sides_stop_when_a_recovery_of_two_nodes_with_a_write_returns() {
+    let (mut cluster, majority, abandoned) = abandon_recovery_of_last_nodes::<5>(2, 1);
+    abandoned.iter().for_each(|&index| cluster.restart(index));
+    assert!(!cluster.run_until(seconds(10), |cluster| abandoned.iter().any(|&index| cluster.is_ready(index))));
+    wait_until_sealed(&mut cluster, &majority);
+}
+
+/// The returning node has the disk of one whose two peers have acknowledged writes without it.
+#[test]
+#[should_panic(expected = "known issue: an abandoned recovery of three nodes stops the majority")]
+fn majority_keeps_serving_when_a_node_of_an_unused_recovery_of_three_returns() {
+    let (mut cluster, majority, abandoned) = abandon_recovery_of_last_nodes::<7>(3, 0);
+    cluster.restart(abandoned[0]);
     let has_stopped = cluster.run_until(seconds(10), |cluster| !cluster.is_ready(majority[0]));
-    assert!(!has_stopped, "known issue: an abandoned recovery of two nodes stops the majority");
+    assert!(!has_stopped, "known issue: an abandoned recovery of three nodes stops the majority");
 }
 
 /// No node can tell this from a recovery that is in use.
