@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use curlew_paths::is_clearly_slower;
 use curlew_storage::LogEntry;
-use curlew_types::{Branch, EndedBranches, ClusterVersion, LogIndex};
+use curlew_types::{Branch, ClusterVersion, EndedBranches, LogIndex};
 
 use crate::api::{Output, WriteId};
 use crate::context::Context;

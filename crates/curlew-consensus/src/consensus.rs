@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_storage::LogEntry;
-use curlew_types::{Branch, EndedBranches, ClusterVersion, LogIndex, NodeName, Term};
+use curlew_types::{Branch, ClusterVersion, EndedBranches, LogIndex, NodeName, Term};
 
 use crate::admin::{Operations, Request};
 use crate::api::{Output, Status, WriteId};
@@ -502,7 +502,8 @@ impl Consensus {
         from: Option<NodeName>,
         skip_damaged: bool,
     ) {
-        let recovery = Recovery::new(self.node.context.config.name.clone(), wall_ms, lost, from, skip_damaged);
+        let recovery =
+            Recovery::new(self.node.context.config.name.clone(), wall_ms, lost, from, skip_damaged);
         self.start_operation(now, id, Request::Recover(Box::new(recovery)));
     }
 

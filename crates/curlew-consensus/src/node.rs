@@ -229,7 +229,8 @@ impl Node {
     pub fn find_last_seq(&self) -> Option<u64> {
         let log = self.group.get_log();
         let is_applied = self.applier.get_indexes().applied >= log.get_evicted_index();
-        log.find_last_seq(self.context.config.read_seq_range).or(self.applier.applied_seq.filter(|_| is_applied))
+        log.find_last_seq(self.context.config.read_seq_range)
+            .or(self.applier.applied_seq.filter(|_| is_applied))
     }
 
     /// A node without a WAL stores no seal. It has no id either, so it cannot acknowledge anything.
@@ -259,7 +260,8 @@ impl Node {
             let (log, start_index) = (self.group.get_log(), logged.get_start_index());
             let last_index = log.find_last_nonempty(0).index;
             // The second voter's admission adds configurations, and may give it a checkpoint.
-            let ends_without_batch = last_index == logged.position.index || last_index == log.get_base().index;
+            let ends_without_batch =
+                last_index == logged.position.index || last_index == log.get_base().index;
             last_index == start_index
                 || (ends_without_batch && fork.last_seq.is_some() && self.find_last_seq() == fork.last_seq)
         };

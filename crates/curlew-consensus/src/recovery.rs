@@ -210,7 +210,13 @@ impl<'a> ProbeRound<'a> {
 }
 
 impl Recovery {
-    pub fn new(own_name: NodeName, wall_ms: u64, lost_names: Vec<NodeName>, source_name: Option<NodeName>, skips_damaged: bool) -> Self {
+    pub fn new(
+        own_name: NodeName,
+        wall_ms: u64,
+        lost_names: Vec<NodeName>,
+        source_name: Option<NodeName>,
+        skips_damaged: bool,
+    ) -> Self {
         Self {
             lost_names: lost_names.into_iter().collect(),
             source_name,
@@ -352,7 +358,12 @@ impl Recovery {
     }
 
     /// Chooses the bootstrap node among the members of `sealed`, whose logs are final.
-    fn plan_epoch(&self, sealed: &ProbeRound, epoch: u64, cutoff: Option<Epoch>) -> Result<Phase, AdminError> {
+    fn plan_epoch(
+        &self,
+        sealed: &ProbeRound,
+        epoch: u64,
+        cutoff: Option<Epoch>,
+    ) -> Result<Phase, AdminError> {
         sealed.check_readability()?;
         let chosen = sealed.choose_bootstrap_node(self.source_name.as_ref())?;
         let (kept, reports) = (&sealed.reports[chosen], sealed.reports.values());

@@ -194,7 +194,8 @@ fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<R
             node.context.config.read_seq_range,
         );
         let is_countable = !is_forked && !node.writes.is_wal_abandoned();
-        let history = if is_countable && count.is_none() { describe_history(node, target.get_epoch()) } else { None };
+        let history =
+            if is_countable && count.is_none() { describe_history(node, target.get_epoch()) } else { None };
         report = ReadmitReport { kept_prefix, missing_record_count: count.filter(|_| is_countable), history };
     }
     sealing::set_successor(node, target.history.epoch);

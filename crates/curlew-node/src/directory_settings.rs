@@ -36,7 +36,11 @@ pub(crate) struct SettingsFile {
 
 impl SettingsFile {
     /// Reads the file in `directory`. A missing or damaged one binds the directory to no settings.
-    pub fn open<'a>(directory: &Path, addresses: impl Iterator<Item = &'a String>, secret: ClusterSecret) -> Self {
+    pub fn open<'a>(
+        directory: &Path,
+        addresses: impl Iterator<Item = &'a String>,
+        secret: ClusterSecret,
+    ) -> Self {
         let path = directory.join(format!("{NODE_FILE_PREFIX}settings.json"));
         let stored = fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
         Self { path, addresses: addresses.cloned().collect(), secret, stored }
@@ -46,7 +50,8 @@ impl SettingsFile {
     pub fn is_foreign(&self) -> bool {
         let current = self.build_settings();
         self.stored.as_ref().is_some_and(|stored| {
-            stored.addresses.is_disjoint(&current.addresses) && stored.secret_ids.is_disjoint(&current.secret_ids)
+            stored.addresses.is_disjoint(&current.addresses)
+                && stored.secret_ids.is_disjoint(&current.secret_ids)
         })
     }
 
@@ -95,7 +100,8 @@ mod tests {
     fn a_directory_is_foreign_only_if_the_secret_and_every_address_differ() {
         let directory = tempfile::tempdir().unwrap();
         let [old, new] = [1, 2].map(|byte| ClusterSecret::generate([byte; 32]));
-        let both = ClusterSecret::parse(&format!("{}\naccept {}", new.expose_text(), old.expose_text())).unwrap();
+        let both =
+            ClusterSecret::parse(&format!("{}\naccept {}", new.expose_text(), old.expose_text())).unwrap();
         let open_file = |addresses: [&str; 2], secret: &ClusterSecret| {
             SettingsFile::open(directory.path(), addresses.map(String::from).iter(), secret.clone())
         };

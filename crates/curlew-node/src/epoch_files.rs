@@ -73,7 +73,9 @@ impl EpochFiles {
                     tracing::info!(file = %path.display(), "the gateway has served epoch {}, and uses no earlier one", lineage.epoch);
                     initial_lineages.push(lineage);
                 }
-                Err(reason) if needs_own_files && name.starts_with(&prefix) => return Err(create_error(&path, reason)),
+                Err(reason) if needs_own_files && name.starts_with(&prefix) => {
+                    return Err(create_error(&path, reason));
+                }
                 Err(reason) => tracing::error!("{}", create_error(&path, reason)),
             }
         }

@@ -21,7 +21,7 @@ fn start_consensus(index: usize, log: StoredLog) -> Result<Consensus, StartError
     let peers = NODE_NAMES.map(|name| (NodeName::from(name), format!("{name}:1"))).into();
     let config = Config {
         leader_priority: 0,
-has_foreign_settings: false,
+        has_foreign_settings: false,
         max_cluster_version: curlew_types::ClusterVersion::LATEST,
         name: NODE_NAMES[index].into(),
         peers,

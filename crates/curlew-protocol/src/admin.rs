@@ -10,7 +10,7 @@ mod bulk;
 mod log_reader;
 mod upgrade;
 
-use curlew_types::{Cursor, Branch, EndedBranches, Epoch, NodeName, Seq};
+use curlew_types::{Branch, Cursor, EndedBranches, Epoch, NodeName, Seq};
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::{ArchiveRequest, BatchPage, LogHead};
@@ -146,7 +146,7 @@ pub struct ReadmitReport {
     /// How many of the node's records the cluster lacks, or `None` if the logs no longer show that.
     pub missing_record_count: Option<u64>,
     /// What [`Self::count_records_outside`] needs in place of that count.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub history: Option<ReadmittedHistory>,
 }
 

@@ -77,7 +77,7 @@ pub fn boot_from_disk(
         seed: random.random(),
         timeouts,
         leader_priority: config.leader_priority,
-has_foreign_settings: config.has_foreign_settings,
+        has_foreign_settings: config.has_foreign_settings,
         max_cluster_version: config.release.versions.max,
         read_seq_range,
     };

@@ -70,7 +70,7 @@ impl ReplicaConfig {
             release: Release::get_current(),
             zone: None,
             leader_priority: 0,
-has_foreign_settings: false,
+            has_foreign_settings: false,
             peers,
             seed,
             client_url: None,

@@ -95,9 +95,11 @@ mod tests {
             EndedBranches([(Branch::FIRST, Seq(0))].into_iter().chain(ends).collect())
         };
         let own = create_branches(&[(1, 4), (2, 9), (3, 20)]);
-        for (other_ends, expected) in
-            [(&[(1, 4), (2, 6), (4, 30)][..], Some(Seq(6))), (&[(1, 4), (2, 12)], Some(Seq(9))), (&[(5, 4)], None)]
-        {
+        for (other_ends, expected) in [
+            (&[(1, 4), (2, 6), (4, 30)][..], Some(Seq(6))),
+            (&[(1, 4), (2, 12)], Some(Seq(9))),
+            (&[(5, 4)], None),
+        ] {
             let other = create_branches(other_ends);
             assert_eq!([own.find_last_shared_seq(&other), other.find_last_shared_seq(&own)], [expected; 2]);
         }

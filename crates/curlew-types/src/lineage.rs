@@ -146,7 +146,11 @@ mod tests {
     const TIME_MS: u64 = 1_800_000_000_000;
 
     fn create_first_lineage(random: u64) -> Lineage {
-        Lineage { cluster_id: CLUSTER_ID, epoch: Epoch::from_random(CLUSTER_ID, random), ..Lineage::default() }
+        Lineage {
+            cluster_id: CLUSTER_ID,
+            epoch: Epoch::from_random(CLUSTER_ID, random),
+            ..Lineage::default()
+        }
     }
 
     fn recover_lineage(parent: &Lineage, wall_ms: u64, member_index: Option<usize>, random: u64) -> Lineage {
@@ -188,7 +192,9 @@ mod tests {
         for random in [0, 12_345, u64::MAX] {
             // Release 0.4.0 gives a recovered epoch a random name.
             let root = Lineage { retired_epochs: vec![Epoch(7)], ..create_first_lineage(random) };
-            for [first_ms, second_ms] in times_ms.iter().flat_map(|first| times_ms.map(|second| [*first, second])) {
+            for [first_ms, second_ms] in
+                times_ms.iter().flat_map(|first| times_ms.map(|second| [*first, second]))
+            {
                 let child = recover_lineage(&root, first_ms, Some(1), random ^ 0x5555);
                 let grandchild = recover_lineage(&child, second_ms, Some(1), random ^ 0x3333);
                 for (ancestor, descendant) in [(&root, &child), (&root, &grandchild), (&child, &grandchild)] {

@@ -115,7 +115,10 @@ fn crash_during_the_readmission_of_an_unused_recovery_does_not_stop_the_majority
 }
 
 /// Recovers the last `abandoned_count` nodes, which commit `write_count` proposals and stop. The others then write.
-fn abandon_recovery_of_last_nodes<const N: usize>(abandoned_count: usize, write_count: usize) -> (Cluster, Vec<usize>, Vec<usize>) {
+fn abandon_recovery_of_last_nodes<const N: usize>(
+    abandoned_count: usize,
+    write_count: usize,
+) -> (Cluster, Vec<usize>, Vec<usize>) {
     let (mut cluster, nodes) = start_cluster::<N>();
     let (majority, abandoned) = nodes.split_at(N - abandoned_count);
     cluster.isolate(abandoned);
@@ -129,10 +132,13 @@ fn abandon_recovery_of_last_nodes<const N: usize>(abandoned_count: usize, write_
 
 #[test]
 fn majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns() {
-    for (first, delay) in [0, 1].into_iter().flat_map(|first| [0, 500, 10_000].map(|ms| (first, milliseconds(ms)))) {
+    for (first, delay) in
+        [0, 1].into_iter().flat_map(|first| [0, 500, 10_000].map(|ms| (first, milliseconds(ms))))
+    {
         let (mut cluster, majority, abandoned) = abandon_recovery_of_last_nodes::<5>(2, 0);
         let is_violated = |cluster: &Cluster| {
-            majority.iter().any(|&index| !cluster.is_ready(index)) || abandoned.iter().any(|&index| cluster.is_ready(index))
+            majority.iter().any(|&index| !cluster.is_ready(index))
+                || abandoned.iter().any(|&index| cluster.is_ready(index))
         };
         for (index, duration) in [(abandoned[first], delay), (abandoned[1 - first], seconds(10))] {
             cluster.restart(index);
@@ -153,7 +159,9 @@ fn majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns() {
 fn both_sides_stop_when_a_recovery_of_two_nodes_with_a_write_returns() {
     let (mut cluster, majority, abandoned) = abandon_recovery_of_last_nodes::<5>(2, 1);
     abandoned.iter().for_each(|&index| cluster.restart(index));
-    assert!(!cluster.run_until(seconds(10), |cluster| abandoned.iter().any(|&index| cluster.is_ready(index))));
+    assert!(
+        !cluster.run_until(seconds(10), |cluster| abandoned.iter().any(|&index| cluster.is_ready(index)))
+    );
     wait_until_sealed(&mut cluster, &majority);
 }
 

@@ -313,7 +313,7 @@ fn start_is_refused_for_another_name_an_unknown_version_and_bad_timeouts() {
     let start_from = |name, timeouts, log| {
         let config = Config {
             leader_priority: 0,
-has_foreign_settings: false,
+            has_foreign_settings: false,
             max_cluster_version: curlew_types::ClusterVersion::LATEST,
             name: get_name(name),
             peers: node.peers.clone(),

@@ -107,7 +107,9 @@ fn sole_voter_of_another_cluster_with_the_same_names_does_not_serve() {
     cluster.isolate(&[0]);
     cluster.nodes[0].has_foreign_settings = true;
     start_on_foreign_directory(&mut cluster, &other, 0);
-    assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0) || cluster.get_status(0).has_majority));
+    assert!(
+        !cluster.run_until(seconds(10), |cluster| cluster.is_ready(0) || cluster.get_status(0).has_majority)
+    );
     assert!(get_reason(&cluster, 0).contains("node-settings.json"));
     cluster.heal();
     assert!(!cluster.run_until(seconds(10), |cluster| cluster.is_ready(0)));

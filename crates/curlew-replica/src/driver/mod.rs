@@ -16,7 +16,9 @@ use curlew_consensus::{
 use curlew_protocol::link::{MemberStatus, Role};
 use curlew_state::{Batch, BatchId, Version};
 use curlew_storage::LogEntry;
-use curlew_types::{Branch, EndedBranches, CallError, ClusterVersion, LogIndex, NodeName, Seq, SystemCode, Term};
+use curlew_types::{
+    Branch, CallError, ClusterVersion, EndedBranches, LogIndex, NodeName, Seq, SystemCode, Term,
+};
 
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::checkpoints::CheckpointSummary;
@@ -237,7 +239,13 @@ impl Driver {
         }
     }
 
-    fn start_admin_operation(&mut self, now: Duration, wall_ms: u64, address: ReplyAddress, operation: AdminOperation) {
+    fn start_admin_operation(
+        &mut self,
+        now: Duration,
+        wall_ms: u64,
+        address: ReplyAddress,
+        operation: AdminOperation,
+    ) {
         self.admin_request_count += 1;
         let id = self.admin_request_count;
         self.admin_requests.insert(id, address);
@@ -429,7 +437,9 @@ impl StateMachine for Driver {
             DriverInput::Admin(address, _, deadline) if now > deadline => {
                 outbox.refuse_admin(address, crate::router::create_late_command_error())
             }
-            DriverInput::Admin(address, operation, _) => self.start_admin_operation(now, wall_ms, address, operation),
+            DriverInput::Admin(address, operation, _) => {
+                self.start_admin_operation(now, wall_ms, address, operation)
+            }
             DriverInput::ClientsServed => consensus.record_clients(),
             DriverInput::BeginShutdown => {
                 self.is_shutting_down = true;

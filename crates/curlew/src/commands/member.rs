@@ -77,7 +77,11 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
                 client.send_admin(&AdminRequest::ReadmitMember { name: name.as_str().into() }).await?;
             if report.history.is_some() {
                 // A page past the end of the log has only the cluster's branches. The readmission has succeeded without it.
-                let request = AdminRequest::ReadLog { from: Some(Seq(i64::MAX as u64)), epoch: None, tables: Vec::new() };
+                let request = AdminRequest::ReadLog {
+                    from: Some(Seq(i64::MAX as u64)),
+                    epoch: None,
+                    tables: Vec::new(),
+                };
                 let page = client.send_admin::<LogPage>(&request).await.ok();
                 report.missing_record_count = page.and_then(|page| report.count_records_outside(page));
             }

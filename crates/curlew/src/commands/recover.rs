@@ -101,7 +101,11 @@ async fn describe_unconfirmed_records(session: &AdminSession, confirmed_end: Cur
     let reads = (0..session.connection.endpoints.urls().len()).map(|index| {
         Box::pin(read_serial_keys(session.create_probe(index, LOG_TIMEOUT), confirmed_end, last_seq))
     });
-    match tokio::time::timeout(LOG_TIMEOUT, select_ok(reads)).await.context("no member serves its log yet").flatten() {
+    match tokio::time::timeout(LOG_TIMEOUT, select_ok(reads))
+        .await
+        .context("no member serves its log yet")
+        .flatten()
+    {
         Ok((keys, _)) => {
             for (table, keys) in keys {
                 print_notice(format_args!(
@@ -116,7 +120,11 @@ async fn describe_unconfirmed_records(session: &AdminSession, confirmed_end: Cur
     }
 }
 
-async fn read_serial_keys(mut session: AdminSession, confirmed_end: Cursor, last_seq: Seq) -> anyhow::Result<SerialKeys> {
+async fn read_serial_keys(
+    mut session: AdminSession,
+    confirmed_end: Cursor,
+    last_seq: Seq,
+) -> anyhow::Result<SerialKeys> {
     let (mut reader, mut keys) = (LogReader::resume_after(confirmed_end, false), SerialKeys::new());
     let mut read_seq = confirmed_end.position.seq;
     while read_seq < last_seq && reader.get_delay().is_some() {
@@ -132,7 +140,9 @@ async fn read_serial_keys(mut session: AdminSession, confirmed_end: Cursor, last
         let snapshot = open_snapshot(&mut session, Vec::new(), false).await?;
         close_snapshot(&session, snapshot.id).await;
         let schemas = snapshot.tables.iter().map(|table| &table.schema);
-        keys.retain(|name, _| schemas.clone().any(|schema| *schema.name == **name && schema.has_serial_key()));
+        keys.retain(|name, _| {
+            schemas.clone().any(|schema| *schema.name == **name && schema.has_serial_key())
+        });
     }
     Ok(keys)
 }

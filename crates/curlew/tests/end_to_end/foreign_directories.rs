@@ -43,7 +43,9 @@ fn a_recovered_node_waits_for_its_peers_only_if_its_secret_and_its_addresses_hav
     other.run_admin_command(["recover", "--accept-data-loss", "--lost=n2"]).unwrap();
     other.wait_for_leader().unwrap();
     let settings_path = other.data_directory(0).join("node-settings.json");
-    wait_until("the settings are stored", || std::fs::read(&settings_path).is_ok_and(|bytes| bytes.ends_with(b"}")));
+    wait_until("the settings are stored", || {
+        std::fs::read(&settings_path).is_ok_and(|bytes| bytes.ends_with(b"}"))
+    });
     other.nodes_mut()[0].kill().unwrap();
 
     let new_secret = tempfile::NamedTempFile::new().unwrap();
@@ -60,7 +62,8 @@ fn a_recovered_node_waits_for_its_peers_only_if_its_secret_and_its_addresses_hav
         wait_until("the node serves or names the file", || {
             is_ready = create_http_client().get(format!("{url}/readyz")).send().unwrap().status() == 200;
             let mut command = other.create_command();
-            let output = command.args(["status", "--url", &url, "--secret-file"]).arg(secret_file).output().unwrap();
+            let output =
+                command.args(["status", "--url", &url, "--secret-file"]).arg(secret_file).output().unwrap();
             is_ready || String::from_utf8_lossy(&output.stdout).contains("node-settings.json")
         });
         assert_eq!(is_ready, is_served);

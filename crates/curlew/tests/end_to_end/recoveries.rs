@@ -1,6 +1,7 @@
 //! What clients, gateways and the operator get after forced recoveries.
 
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::time::Duration;
 
 use curlew_launcher::LocalCluster;
@@ -8,6 +9,7 @@ use curlew_protocol::link::{NodeStatus, Role};
 use serde_json::Value;
 
 use crate::commands::create_admin_command;
+use crate::security::start_cluster_with_flags;
 use crate::support::*;
 
 /// Starts node `index` of two, once the other is down, and waits until it answers.
@@ -47,7 +49,8 @@ fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
     });
     for url in [cluster.nodes()[1].url(), gateway_url] {
         assert_eq!(read_resume_verdict(&cluster, &url, &abandoned_cursor), "event: gap");
-        let response = admin.with_url(&url).send_with_headers("getCount", "{}", &[("Curlew-After", &abandoned_cursor)]);
+        let response =
+            admin.with_url(&url).send_with_headers("getCount", "{}", &[("Curlew-After", &abandoned_cursor)]);
         assert_eq!(response.status, 200, "{}", response.body);
     }
 
@@ -57,41 +60,61 @@ fn a_cursor_of_an_abandoned_recovery_gets_a_gap_notice() {
     assert_contains(read_resume_verdict(&cluster, &cluster.nodes()[0].url(), &later_cursor), "unknown_epoch");
 }
 
-#[test]
-fn a_recovery_names_the_serial_keys_of_the_unconfirmed_records_that_it_commits() {
-    // The leader takes calls for as long as its election timeout after it has lost its follower.
-    let mut cluster = start_cluster_with_flags(2, &["--election-timeout-ms=2000"]);
-    cluster.run_admin_command(["leader", "transfer", "n1"]).unwrap();
-    let (url, token) = (cluster.nodes()[0].url(), cluster.mint_admin_token().unwrap());
-    let create_job = |timeout| {
-        let request = create_http_client().post(format!("{url}/v1/call/createJob")).bearer_auth(&token);
-        request.body(r#"{"zone": 1}"#).timeout(timeout).send().map(|response| response.status())
-    };
-    assert_eq!(create_job(TIMEOUT).unwrap(), 200);
-    cluster.nodes_mut()[1].pause().unwrap();
-    assert!(create_job(Duration::from_secs(1)).is_err());
-    cluster.nodes_mut()[1].kill().unwrap();
-
-    let output = create_admin_command(&cluster, &["recover", "--accept-data-loss", "--lost=n2"]).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    assert_contains(String::from_utf8(output.stderr).unwrap(), r#"these serial keys of "jobs": 2."#);
-}
-
 fn parse_records(lines: &str) -> Vec<Value> {
     lines.lines().map(|line| line.parse().unwrap()).collect()
 }
 
+fn read_stored_records(cluster: &LocalCluster, path: &Path) -> Vec<Value> {
+    parse_records(&run_successful(cluster.create_command().args(["log", "--data-dir"]).arg(path)))
+}
+
+/// Stops all nodes with equal logs, after which n1 has one more record, and starts n1. Returns that record, which inserts a job.
+fn leave_unconfirmed_insert(cluster: &mut LocalCluster) -> Value {
+    let (url, token) = (cluster.nodes()[0].url(), cluster.mint_admin_token().unwrap());
+    let mut record = None;
+    // On a busy machine, the leader may step down before the call arrives.
+    wait_until("only n1 holds an insert", || {
+        cluster.start_all().unwrap();
+        cluster.run_admin_command(["leader", "transfer", "n1"]).unwrap();
+        create_caller(cluster, "root", "admin").call("increment", "{}");
+        cluster.run_admin_command(["verify"]).unwrap();
+        let request = create_http_client().post(format!("{url}/v1/call/createJob")).bearer_auth(&token);
+        cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.pause().unwrap());
+        drop(request.body(r#"{"zone": 1}"#).timeout(Duration::from_secs(1)).send());
+        cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
+        let mut logs = (0..cluster.nodes().len())
+            .map(|index| read_stored_records(cluster, &cluster.data_directory(index)));
+        let mut own_log = logs.next().unwrap();
+        record = own_log.pop().filter(|last| last["procedure"] == "createJob");
+        let get_end = |log: &[Value]| log.last().map(|last| last["cursor"].clone());
+        record.is_some() && logs.all(|log| get_end(&log) == get_end(&own_log))
+    });
+    cluster.nodes_mut()[0].start().unwrap();
+    cluster.wait_for_statuses("n1 to answer", |statuses| statuses[0].clone()).unwrap();
+    record.unwrap()
+}
+
+#[test]
+fn a_recovery_names_the_serial_keys_of_the_unconfirmed_records_that_it_commits() {
+    let mut cluster = start_cluster_with_flags(2, &["--election-timeout-ms=400"]);
+    let key = leave_unconfirmed_insert(&mut cluster)["result"]["id"].as_u64().unwrap();
+    let output =
+        create_admin_command(&cluster, &["recover", "--accept-data-loss", "--lost=n2"]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let notices = String::from_utf8(output.stderr).unwrap();
+    let lists = Vec::from_iter(notices.lines().filter(|line| line.contains("these serial keys")));
+    assert!(
+        matches!(lists[..], [list] if list.contains("jobs") && list.contains(&format!(" {key}."))),
+        "{notices}"
+    );
+}
+
 #[test]
 fn readmission_counts_the_missing_records_of_a_compacted_log_that_replaced_the_recovered_tail() {
-    let mut cluster = start_cluster_with_flags(3, &["--election-timeout-ms=2000", "--log-retention=1KiB"]);
-    cluster.run_admin_command(["leader", "transfer", "n1"]).unwrap();
+    let mut cluster = start_cluster_with_flags(3, &["--election-timeout-ms=400", "--log-retention=1KiB"]);
     let (admin, token, urls) =
         (create_caller(&cluster, "root", "admin"), cluster.mint_admin_token().unwrap(), cluster.urls());
-    let shared_seq = admin.send("increment", "{}").body["seq"].as_u64().unwrap();
-    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.pause().unwrap());
-    let request = create_http_client().post(format!("{}/v1/call/increment", urls[0])).bearer_auth(&token);
-    assert!(request.body("{}").timeout(Duration::from_secs(1)).send().is_err());
-    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    let shared_seq = leave_unconfirmed_insert(&mut cluster)["seq"].as_u64().unwrap() - 1;
     cluster.run_admin_command(["recover", "--accept-data-loss", "--lost=n2,n3"]).unwrap();
     cluster.wait_for_leader().unwrap();
 
@@ -110,7 +133,29 @@ fn readmission_counts_the_missing_records_of_a_compacted_log_that_replaced_the_r
 
     let report = cluster.run_admin_command(["member", "readmit", "n2"]).unwrap();
     let kept_path = cluster.data_directory(1).join(report.rsplit_once("DIR/").unwrap().1.trim());
-    let kept_log = run_successful(cluster.create_command().args(["log", "--data-dir"]).arg(kept_path));
-    let last_seq = parse_records(&kept_log).last().unwrap()["seq"].as_u64().unwrap();
+    let last_seq = read_stored_records(&cluster, &kept_path).last().unwrap()["seq"].as_u64().unwrap();
     assert_contains(report, &format!("lacks {} of its records", last_seq - shared_seq));
+}
+
+/// The majority has the files and messages of lost members beside a recovery that is in use.
+#[test]
+#[should_panic(expected = "known issue: no gap notice")]
+fn a_cursor_of_a_recovery_that_the_majority_outlived_gets_a_gap_notice() {
+    let (mut cluster, admin) = start_cluster(3);
+    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    cluster.run_admin_command(["recover", "--accept-data-loss", "--lost=n2,n3"]).unwrap();
+    cluster.wait_for_leader().unwrap();
+    let response = admin.with_url(&cluster.nodes()[0].url()).send("increment", "{}");
+    cluster.nodes_mut()[0].kill().unwrap();
+    cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.start().unwrap());
+    let url = cluster.nodes()[1].url();
+    let is_ready = || {
+        create_http_client()
+            .get(format!("{url}/readyz"))
+            .send()
+            .is_ok_and(|response| response.status() == 200)
+    };
+    wait_until("n2 serves", is_ready);
+    let verdict = read_resume_verdict(&cluster, &url, response.body["cursor"].as_str().unwrap());
+    assert_eq!(verdict, "event: gap", "known issue: no gap notice follows a cursor of an outlived recovery");
 }

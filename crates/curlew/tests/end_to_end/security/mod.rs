@@ -32,7 +32,7 @@ use tungstenite::stream::MaybeTlsStream;
 
 use crate::support::*;
 
-fn start_cluster_with_flags(node_count: usize, flags: &[&str]) -> LocalCluster {
+pub fn start_cluster_with_flags(node_count: usize, flags: &[&str]) -> LocalCluster {
     let node_arguments = flags.iter().map(OsString::from).collect();
     let config = ClusterConfig { timeout: TIMEOUT, node_arguments, ..ClusterConfig::new(BINARY, node_count) };
     let cluster = LocalCluster::start(config).unwrap();
