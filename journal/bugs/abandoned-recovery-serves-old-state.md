@@ -70,3 +70,16 @@ has never been ready, if an epoch that its own has retired has had a leader sinc
 An independent model tester of the fix returned such a node to real clusters of three and five voters, with and without a write, after a kill and
 after a stop, and followed that with a readmission or a second recovery. No two sides served. A member that runs 0.4.0 does not know the exception, so
 it seals itself, and its seal stops the others. The manual now says so. A returning node that runs 0.4.0 wins, as in that release.
+
+## Two voters
+
+The first condition above was too narrow. What it needs is that the node's log holds every committed entry, and that is true of either voter of two. Two things had to change with it:
+
+- The second voter's admission adds configurations, and may give it a checkpoint. So "no entry with data" became "its last record is the one at which the recovery started".
+- A quarantine ends only with a quorum. The voter that returns alone, or after the other has given up, would have waited until the majority compacted the shared entry, and then have
+  sealed it. It now gives the epoch up after one quarantine, without a quorum.
+
+`majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns` covers both orders, three delays, and a later compaction.
+
+With three voters no single node can know. It has the same disk whether the recovery is unused, or the other two have acknowledged writes without it. In the second case the lost members must
+stop at their first contact with it, and they get the same report in both. `majority_keeps_serving_when_a_node_of_an_unused_recovery_of_three_returns` is expected to fail.

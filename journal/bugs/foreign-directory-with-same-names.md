@@ -26,3 +26,26 @@ node that was recovered alone and restarts while the lost members are still down
 Expected to fail: `sole_voter_of_another_cluster_does_not_serve_while_its_peers_are_silent`.
 
 These tests also marked the foreign node as rolled back, which made the harness stop its clock once that node voted. They now run their full 10 s.
+
+## Binding the directory to its settings
+
+The claim above, that only a cluster id in the flags could tell the two apart, was wrong. An independent model tester of the record started a cut-off node on a staging
+cluster's directory, and that cluster had its own secret and its own addresses. Both are in the flags already.
+
+A serving node now stores its peer addresses and an id of each secret in `node-settings.json` (`directory_settings.rs`), and follows a reload of the secret. If a start finds that the
+file shares neither with its flags, the names in its membership no longer count as confirmed, so most of `--peers` must answer. A recovery on that node confirms the directory too.
+
+| Rejected | Why |
+|---|---|
+| The addresses alone, which the membership already stores | `--peers` may override them for good, so a recovered node of a renumbered cluster would wait at every start. |
+| The secret alone | After the loss of machines an operator may well replace it at once, on the one node that is left. |
+| Refusing to start | A whole cluster that moves and gets a new secret works without a command today. |
+
+**Cost.** A thread that wakes five times a second, and one small write for each change. A node that changes its secret and all its addresses in one restart, while at most half of its
+`--peers` answer, waits until the operator deletes the file. Its status says so.
+
+**What stays open.** Two clusters that share the secret or an address. The node then has the files, flags and messages of a recovered sole voter whose other setting was changed, which must
+serve. A directory that this release has never served has no file. Expected to fail: `sole_voter_of_another_cluster_with_the_same_names_and_secret_does_not_serve`.
+
+**Tests.** `consensus::sole_voter_of_another_cluster_with_the_same_names_does_not_serve`, `directories_with_new_settings_serve_once_most_peers_or_a_recovery_confirm_them`, and
+`end_to_end::a_recovered_node_waits_for_its_peers_only_if_its_secret_and_its_addresses_have_changed`.

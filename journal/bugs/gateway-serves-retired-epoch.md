@@ -38,3 +38,14 @@ One synced write for each recovery. After an abandoned recovery, an operator del
 
 `end_to_end::known_recovery_issues` has the two remaining cases as expected failures. An independent model tester of the fix ran `status`,
 `member readmit`, `recover` and `restore` through a gateway with a stored epoch, beside sealed nodes, and each worked as with 0.4.0.
+
+## Two more ways to forget
+
+A model reader had listed both as leads.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A gateway restarts with another `--listen`. | It read only the files that are named after its address. | It reads the files of every gateway in the directory, and still writes its own. An epoch that any of them has served is evidence for all. |
+| A node's gateway finds a damaged file. | The node must start, and so ran its gateway without a store. It then stored no later epoch. | It skips that file, and replaces it once it serves a recovered epoch. |
+
+A stale file of an abandoned recovery now stops every gateway of that cluster that shares the directory, until it is deleted. The tests are in `epoch_files.rs`.

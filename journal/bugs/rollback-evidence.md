@@ -80,3 +80,17 @@ follower, and is rolled back. The follower has not learned of the commit, and it
 
 The copy raises the node's term. Otherwise a leader that was only cut off could return, and keep a matched index for entries that the copy had replaced.
 The test is `old_disk_loses_no_entry_whose_stalled_holder_does_not_know_of_its_commit`.
+
+## Files that are written back at once
+
+An independent model tester of the record later showed all three cases again without a block device. Each copies a paused node's files, and writes them back in place within 5 s of the first write that the
+copy lacks, so the marker has not moved. The node then finds the bytes, inodes and birth times that it had when the copy was made.
+
+| Case | The run that it equals |
+|---|---|
+| One old disk of five forms a majority with two nodes that were down. | Run 2 above |
+| The first node of a grown cluster starts cut off, with its first `--peers`. | A cluster of one node that has crashed |
+| All nodes go back, and a cursor has no branch. | [A power loss](rollback-of-all-disks.md#a-gap-notice-wherever-the-history-is-ambiguous) |
+
+Moving the marker before each acknowledgement would expose these copies. It would add a file's creation and a directory's sync to every commit, and a snapshot of the device would still pass. A required
+minimum membership in the flags does not help either: a restored machine has its old flags, and one with current flags already waits for the names in them.

@@ -38,3 +38,18 @@ clients each test the cursor that they compose.
 
 A script with the same hard links showed the bug on the previous binary, and a gap notice on this one. The released `curlew listen` resumed across two restarts and branches without a gap.
 Three gateway tests that spell out the ids of Server-Sent Events now expect the branch.
+
+## A gap notice wherever the history is ambiguous
+
+A model reader proposed that for cursors without a branch. Take a cursor with the sequence number 15:
+
+| Run | What happened | Right answer |
+|---|---|---|
+| A | All nodes restart after record 10, and write 11 to 30. The client receives 15, and reconnects. | The events from 16 on |
+| B | The client receives a record 15. All disks are rolled back to record 10, and the nodes write 11 to 30. | A gap notice |
+
+The nodes have the same disks and get the same request in both. So every number after the first restart is ambiguous, and stays so, since nothing bounds how many records a rollback has lost. The rule would
+give such a client a gap notice at every reconnection for the rest of the cluster's life, where 0.4.0 resumes it. A limit in time or to one term would bound that, but it would still fail run A after each
+restart of a single node, and would fail run B for a client that returns later. Neither was built: they trade a fault outside the model for one in plain use, and a client can end both by sending the branch.
+
+`a_cursor_without_a_branch_resumes_or_gets_a_gap_notice_after_a_rollback` is the expected failure.

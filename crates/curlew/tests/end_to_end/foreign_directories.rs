@@ -52,7 +52,7 @@ fn a_recovered_node_waits_for_its_peers_only_if_its_secret_and_its_addresses_hav
     std::fs::write(&new_secret, curlew_types::ClusterSecret::generate([7; 32]).expose_text()).unwrap();
     let silent_sockets = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let [first, second] = silent_sockets.each_ref().map(|socket| socket.local_addr().unwrap());
-    for (secret_file, is_served) in [(new_secret.path(), false), (other.secret_file().as_ref(), true)] {
+    for (secret_file, is_served) in [(new_secret.path(), false), (other.secret_file(), true)] {
         let mut command = other.create_command();
         command.args(["node", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", "--name=n1"]);
         command.arg(format!("--peers=n1={first},n2={second}")).arg("--secret-file").arg(secret_file);
