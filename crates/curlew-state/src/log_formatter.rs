@@ -43,11 +43,16 @@ struct LoggedMutation<'a> {
     row: Option<LoggedValue<Bytes>>,
 }
 
+/// Returns `bytes` as a value, which JSON shows in base64.
+fn encode_bytes(bytes: &[u8]) -> Vec<u8> {
+    let mut value = Vec::new();
+    msgpack::write_bin(&mut value, bytes);
+    value
+}
+
 impl LoggedMutation<'_> {
     /// Shows a write without its schema: the table's id, the stored key, and the row's values in their stored order.
     fn create_unnamed(table: TableId, key: &[u8], row: Option<&[u8]>) -> Self {
-        let mut encoded_key = Vec::new();
-        msgpack::write_bin(&mut encoded_key, key);
         let row = row.map(|row| {
             let (mut reader, mut values) = (Reader::new(row), Vec::new());
             msgpack::write_array_len(
@@ -57,7 +62,7 @@ impl LoggedMutation<'_> {
             values.extend_from_slice(row);
             LoggedValue(values.into())
         });
-        Self { table: format!("#{}", table.0).into(), key: LoggedValue(encoded_key.into()), row }
+        Self { table: format!("#{}", table.0).into(), key: LoggedValue(encode_bytes(key).into()), row }
     }
 }
 
@@ -112,7 +117,9 @@ impl<'a> LogFormatter<'a> {
     pub fn format_record(&mut self, record: &Record<'_>) -> Result<String, CallError> {
         let cursor = self.version.get_record_cursor(record.seq);
         let shapes = self.version.catalog().shapes();
-        let restore_names = |value| LoggedValue(shapes.unpack_value(value).unwrap_or(Cow::Borrowed(value)));
+        // Without its shape, which only damaged files lack, a packed value does not even show where an object ends.
+        let restore_names =
+            |value| LoggedValue(shapes.unpack_value(value).unwrap_or_else(|_| encode_bytes(value).into()));
         let has_rows = record.effects.iter().any(|effect| matches!(effect, Effect::WriteRow { .. }));
         // A catalog that was not evicted can be missing only from damaged files.
         let store = self.version.store();

@@ -184,11 +184,11 @@ async fn read_backlog(
 
 #[tokio::test(start_paused = true)]
 async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
-    // The queue fills only once, and that wait cannot time out on the paused clock, so no stall of this thread matters.
+    // The queue fills many times. Those waits take no time on the paused clock, so no stall of this thread matters.
     // A running blocking task keeps tokio from advancing the clock while the sockets are idle.
     let (_sender, receiver) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
-    assert!(read_backlog(8_100, Duration::ZERO, false).await, "the subscription ended");
+    assert!(read_backlog(1_000, Duration::ZERO, false).await, "the subscription ended");
 }
 
 #[tokio::test]

@@ -6,6 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use curlew_types::Payload;
 use serde_json::json;
 
 use crate::backups::take_backup;
@@ -100,7 +102,9 @@ fn records_after_a_gap_in_the_log_are_shown_beside_any_damaged_checkpoint_file()
     take_backup(&cluster);
     let segment_path = directory.join(FIRST_SEGMENT);
     let covered_bytes = fs::read(&segment_path).unwrap().iter().rposition(|byte| *byte != 0).unwrap();
-    (0..5).for_each(|_| drop(admin.call("createJob", json!({ "zone": 2 }))));
+    (0..5).for_each(|zone| {
+        drop(admin.call("createJob", json!({ "zone": zone, "code": format!("job-{zone}") })))
+    });
     let arguments = ["log", "--table", "jobs"];
     let expected = cluster.run_admin_command(arguments).unwrap();
     assert_eq!(expected.lines().count(), 5);
@@ -134,7 +138,7 @@ fn records_after_a_gap_in_the_log_are_shown_beside_any_damaged_checkpoint_file()
     assert_eq!(errors.len(), 1, "only the file with the tables' schemas is needed for names: {errors:?}");
 }
 
-/// Checks that `log` has the records of `expected`, with each row's values in an array.
+/// Checks that `log` has the records of `expected`, with their values in the stored form.
 fn check_unnamed_records(log: &str, expected: &str) {
     let parse_records = |text: &str| {
         let records = text.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
@@ -142,13 +146,27 @@ fn check_unnamed_records(log: &str, expected: &str) {
     };
     let (records, expected_records) = (parse_records(log), parse_records(expected));
     assert_eq!(records.len(), expected_records.len(), "{log}");
-    for (record, expected) in records.iter().zip(&expected_records) {
-        for field in ["seq", "timeMs", "subject", "callId", "outcome"] {
-            assert_eq!(record[field], expected[field], "{record}");
-        }
-        let (values, row) =
-            (record["mutations"][0]["row"].as_array().unwrap(), &expected["mutations"][0]["row"]);
-        assert_eq!(values[..2], [row["id"].clone(), row["zone"].clone()], "{record}");
+    let mut keys = std::collections::BTreeSet::new();
+    for (record, mut expected) in records.into_iter().zip(expected_records) {
+        let (mutation, row) = (&record["mutations"][0], expected["mutations"][0]["row"].clone());
+        assert!(mutation["table"].as_str().unwrap().starts_with('#'), "{record}");
+        assert!(keys.insert(mutation["key"].as_str().unwrap().to_owned()), "{record}");
+        // An enum is stored as its ordinal.
+        assert_eq!(row["state"], "open");
+        let values = json!([row["id"], row["zone"], 0, row["code"]]);
+        expected["mutations"] =
+            json!([{ "table": mutation["table"], "key": mutation["key"], "row": values }]);
+        // A packed value is a header of five bytes, and its fields' values in MessagePack.
+        let decode_fields =
+            |value: &serde_json::Value| BASE64_STANDARD.decode(value.as_str().unwrap()).unwrap().split_off(5);
+        let encode_fields = |values: &serde_json::Value| Payload::from_value(values).unwrap().0[1..].to_vec();
+        let (result, event_data) = (&record["result"], &record["events"][0]["data"]);
+        assert_eq!(decode_fields(result), encode_fields(&values), "{record}");
+        assert_eq!(decode_fields(event_data), encode_fields(&json!([row["id"]])), "{record}");
+        expected["result"] = result.clone();
+        expected["events"] =
+            json!([{ "room": format!("zone:{}", row["zone"]), "name": "created", "data": event_data }]);
+        assert_eq!(record, expected);
     }
 }
 

@@ -8,7 +8,7 @@ use curlew_types::ErrorOutcome;
 
 use crate::support::*;
 
-/// What P5 promises. A busy machine can only add to a delay, so the shortest of several must be within it.
+/// What P5 promises. A busy machine can only add to a delay, so most of several must be within it.
 const PROMISED_NOTICE_DELAY: Duration = Duration::from_secs(2);
 const MAX_ISOLATION_COUNT: usize = 10;
 /// The limit of each delay, with slack for a busy machine.
@@ -78,7 +78,7 @@ fn one_way_and_partial_partitions_of_the_leader_break_no_promise() {
 fn listeners_of_an_isolated_node_are_told_and_resume_elsewhere() {
     Setup::with_proxies().run_idle(async |cluster| {
         let mut delays = Vec::new();
-        while delays.last().is_none_or(|delay| *delay > PROMISED_NOTICE_DELAY) {
+        while 2 * delays.iter().filter(|delay| **delay <= PROMISED_NOTICE_DELAY).count() <= delays.len() {
             assert!(delays.len() < MAX_ISOLATION_COUNT, "the listener was told only after {delays:?}");
             cluster.wait_until_ready()?;
             let nodes = cluster.list_leader_first()?;
