@@ -16,6 +16,9 @@ use crate::coverage::Path;
 /// The metadata, and the outcomes with their indexes, of which a replay evicts fewer because a backup omits some.
 const UNCOMPARED_TREES: [TreeId; 6] = [0, 6, 14, 15, 17, 18];
 
+/// A key and its value.
+type TreeEntry = (Vec<u8>, Vec<u8>);
+
 /// Where a backup's state lies in the committed order.
 #[derive(Clone, Copy)]
 pub(crate) struct BackupPosition {
@@ -32,7 +35,7 @@ pub(super) fn load_backup(version: &Version) -> State {
     loader.finish().expect("a backup loads")
 }
 
-fn list_backup_entries(version: &Version) -> BTreeMap<TreeId, Vec<(Vec<u8>, Vec<u8>)>> {
+fn list_backup_entries(version: &Version) -> BTreeMap<TreeId, Vec<TreeEntry>> {
     let (mut trees, backup) = (BTreeMap::new(), BackupContents::new(version, run_serially));
     for tree in backup.list_tree_ids() {
         let mut entries = Vec::new();
