@@ -174,7 +174,31 @@ fn append_enum_values(column: &mut Column) {
     }
 }
 
+/// Refuses a nested `renamedFrom` that would have to move data. One that `old` has too is left from an earlier deploy.
+fn check_nested_renames(old: &Type, new: &Type) -> Result<(), String> {
+    match (old.strip_modifiers().0, new.strip_modifiers().0) {
+        (Type::Array(old_element), Type::Array(new_element)) => check_nested_renames(old_element, new_element),
+        (Type::Object(old_fields), Type::Object(new_fields)) => new_fields.iter().try_for_each(|field| {
+            let find_old_field = |name: &Name| old_fields.iter().find(|old_field| old_field.name == *name);
+            let old_field = find_old_field(&field.name);
+            if let Some(source) = field.renamed_from.as_ref().and_then(find_old_field)
+                && source.name != field.name
+                && old_field.is_none_or(|old_field| old_field.renamed_from != field.renamed_from)
+            {
+                return Err(format!(
+                    "the nested field {:?} cannot be renamed to {:?}, because renamedFrom applies only to a table's \
+                     own fields",
+                    source.name, field.name
+                ));
+            }
+            old_field.map_or(Ok(()), |old_field| check_nested_renames(&old_field.value_type, &field.value_type))
+        }),
+        _ => Ok(()),
+    }
+}
+
 fn evolve_column(old: &Column, field: &Field) -> Result<Column, String> {
+    check_nested_renames(&old.value_type, &field.value_type)?;
     let mut has_added_field = old.upgrade_type.is_some();
     let stored_type = old.upgrade_type.as_ref().unwrap_or(&old.value_type);
     let upgrade_type = merge_types(stored_type, &field.value_type, &mut has_added_field)?;

@@ -72,6 +72,26 @@ fn an_added_field_reads_as_the_default_that_it_was_added_with() {
 }
 
 #[test]
+fn a_nested_renamed_from_that_would_move_data_is_refused() {
+    let declare_stops = |lat_source: Option<&str>, lng_source: Option<&str>| {
+        let fields = json!([
+            { "name": "lat", "type": "float", "renamedFrom": lat_source },
+            { "name": "lng", "type": "float", "renamedFrom": lng_source },
+        ]);
+        let stop = declare_object(json!({ "location": { "nullable": { "object": fields } } }));
+        declare_table(json!({ "id": "int", "stops": { "array": stop } }))
+    };
+    let exchanged = declare_stops(Some("lng"), Some("lat"));
+    let catalog = deploy_table(&Catalog::default(), declare_stops(None, None), &[]);
+    let error = plan_manifest(&catalog, json!({ "tables": [exchanged] }), &[]).unwrap_err().to_string();
+    assert!(error.contains(r#"the nested field "lng" cannot be renamed to "lat""#), "{error}");
+
+    // These move no data: the former name is unused, or the deployed schema has the same declarations.
+    deploy_table(&catalog, declare_stops(Some("latitude"), None), &[]);
+    deploy_table(&deploy_table(&Catalog::default(), exchanged.clone(), &[]), exchanged, &[]);
+}
+
+#[test]
 fn an_added_nested_field_reads_as_the_default_that_it_was_added_with() {
     let declare_stops = |stop: Value| json!({ "id": "int", "stops": { "array": declare_object(stop) } });
     let (mut catalog, row) = create_catalog_and_row(

@@ -85,6 +85,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         connection,
         versions: BTreeMap::new(),
         last_build: None,
+        was_refused: false,
         built_at: Instant::now(),
     };
     let watch = async move {
@@ -149,6 +150,8 @@ struct Watcher {
     versions: BTreeMap<PathBuf, FileVersion>,
     /// The last bundle or error message. An equal one is neither deployed nor reported again.
     last_build: Option<Result<Bundle, String>>,
+    /// Whether the cluster refused the last deploy. It may accept the same bundle once the data has changed.
+    was_refused: bool,
     built_at: Instant,
 }
 
@@ -160,13 +163,16 @@ impl Watcher {
     }
 
     async fn deploy_application(&mut self) {
+        let was_saved = (self.versions.iter())
+            .any(|(path, version)| path.is_file() && version.is_some() && read_version(path) != *version);
         let build = self.build_bundle();
         self.built_at = Instant::now();
-        if self.last_build.as_ref() == Some(&build) {
+        if self.last_build.as_ref() == Some(&build) && !(self.was_refused && was_saved) {
             return;
         }
+        self.was_refused = false;
         match &build {
-            Ok(bundle) => self.deploy_bundle(bundle.clone()).await,
+            Ok(bundle) => self.was_refused = !self.deploy_bundle(bundle.clone()).await,
             Err(message) => print_notice(format_args!("deploy failed: {message}")),
         }
         self.last_build = Some(build);
@@ -200,18 +206,20 @@ impl Watcher {
         }
     }
 
-    /// Retries until the cluster accepts or rejects `bundle`.
-    async fn deploy_bundle(&self, bundle: Bundle) {
+    /// Retries until the cluster accepts or rejects `bundle`, and returns whether it accepted it.
+    async fn deploy_bundle(&self, bundle: Bundle) -> bool {
         let arguments = create_arguments(bundle);
         loop {
             let failure = match send_deploy(&self.connection, &arguments).await {
                 Ok(Ok(report)) => {
                     report.changes.iter().for_each(print_notice);
                     self.update_page_api();
-                    return print_notice("deployed");
+                    print_notice("deployed");
+                    return true;
                 }
                 Ok(Err(error)) if error.outcome != ErrorOutcome::Unknown && error.http_status() < 429 => {
-                    return print_notice(format_args!("deploy failed: {error}"));
+                    print_notice(format_args!("deploy failed: {error}"));
+                    return false;
                 }
                 Ok(Err(error)) => error.into(),
                 Err(error) => error,

@@ -66,11 +66,12 @@ pub fn find_local_cluster() -> anyhow::Result<Registration> {
     }
     if clusters.len() > 1 {
         let describe_cluster = |cluster: &Registration| {
-            format!("{} ({})", cluster.app_directory.display(), cluster.urls.join(","))
+            let (directory, secret_file) = (cluster.app_directory.display(), cluster.secret_file.display());
+            format!("{directory}: --url {} --secret-file {secret_file}", cluster.urls.join(","))
         };
         let descriptions: Vec<String> = clusters.iter().map(describe_cluster).collect();
         bail!(
-            "several local clusters are running; change to the directory of one:\n{}",
+            "several local clusters are running; pass the options of one, or change to a directory that only one uses:\n{}",
             descriptions.join("\n")
         );
     }

@@ -72,6 +72,47 @@ fn dev_deploys_every_save_restarts_nodes_and_keeps_its_data() {
 }
 
 #[test]
+fn dev_repeats_a_refused_deploy_when_the_unchanged_file_is_saved() {
+    let source = format!(
+        "{}
+         export const copy = mutation({{ handler: (ctx) => ctx.db.insert(totals, {{ id: 2, total: 1 }}) }});
+         export const remove = mutation({{ handler: (ctx) => ctx.db.delete(totals, 2) }});",
+        declare_counter(1)
+    );
+    let application = create_application(&source);
+    let directory = application.path();
+    let call_mutation = |name| run_successful(&mut create_command(directory, &["call", name]));
+    let dev = BackgroundCommand::spawn(&mut create_command(directory, &["dev"]));
+    dev.read_result();
+    dev.wait_for_notice("deployed");
+    call_mutation("add");
+    call_mutation("copy");
+    let source =
+        source.replace("'id' }", "'id', indexes: { byTotal: { fields: ['total'], unique: true } } }");
+    write_application(directory, &source);
+    dev.wait_for_notice("deploy failed");
+    call_mutation("remove");
+    write_application(directory, &source);
+    dev.wait_for_notice("deployed");
+}
+
+#[test]
+fn a_command_names_the_options_of_two_clusters_of_one_directory() {
+    let application = create_application(&declare_counter(1));
+    let directory = application.path();
+    let clusters = ["first", "second"]
+        .map(|name| BackgroundCommand::spawn(&mut create_command(directory, &["dev", "--data-dir", name])));
+    clusters.iter().for_each(|dev| drop(dev.read_result()));
+    let message = run_failing(&mut create_command(directory, &["call", "add"]));
+    let options = Vec::from_iter(message.lines().filter_map(|line| Some(line.split_once(": --url ")?.1)));
+    assert_eq!(options.len(), 2, "{message}");
+    for options in options {
+        let mut command = create_command(directory, &["call", "add", "--url"]);
+        assert_eq!(run_successful(command.args(options.split(' '))), "1");
+    }
+}
+
+#[test]
 fn dev_prints_console_output_and_the_bugs_that_users_do_not_see() {
     let application = create_application(
         "const fail = () => { throw new RangeError('a bug'); };
