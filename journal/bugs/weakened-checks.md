@@ -63,3 +63,76 @@ With four new ones, all 45 are caught. The latest first failure is at seed 572, 
 | Pre-votes that a partition had held raised a node's term | An election is allowed within 200 ms of a fault's end. |
 | A sole voter learned of a second voter while it was cut off | P5's second counts from then. That narrows an old check. |
 | A gateway missed a restore until an old member was removed | The operator restarts it. |
+
+## A later reading
+
+A model that wrote none of these checks read those that were still wrong or weaker than before. Its verdicts are model-labelled, and nobody else has read its own changes.
+It found [one bug of the product](unnamed-result-shown-as-error.md). The sections above had covered only the rate limit's scenario, the early end after a rollback and P5's 2 s among them.
+
+### Failing seeds
+
+An independent model tester had diagnosed the first four. The seeds take another course today, so each was replayed on its own commit, before and after the correction.
+Each failed as reported, and then passed. Each test fails without its correction.
+
+| Seed | Error of the simulator | Now | Test |
+|---|---|---|---|
+| 51302, 47005 | It did not know that an empty node drops its seal. | It forgets the seal and the awaiting epochs of a node without data, once that reports no seal. | `an_empty_node_whose_recovery_is_abandoned_…`, `a_node_that_left_an_abandoned_recovery_…` |
+| 47917 | It accepted `unknown_epoch` only beside lost members. | It also does if a node with data was no member when an epoch started. That excuses no stale read. | `a_removed_node_refuses_the_cursor_…` |
+| 21921 | It took its members from a deposed leader. | It adopts the configuration that it has found ready. | `a_repair_ends_with_the_current_members_…` |
+| 733843 | One session had 539 pending requests, which take 67 s at its limit of 8 a second. The timeout was 60 s. | The timeout adds the longest backlog divided by the limit. | `a_backlog_that_the_limit_delays_…` |
+
+The tester had suggested comparing the answering node's epoch with the request's. A client does not know which node answered through its gateway, so the exception holds for the rest of the run, as that of lost members does.
+
+### Seeds without a diagnosis
+
+Two failed at 855c3c0, and still do when that commit is built.
+
+| Seed | Diagnosis |
+|---|---|
+| 2768 | **A bug of the product, since fixed.** After an election, a resume's first event came from a history page, without the new branch. The client's next cursor had the old one, and got a false gap notice. With only the gateway's change of a362c4bf, the trace is the same up to the missing heartbeat, and the seed passes. `history_page_after_election` tests it. |
+| 2331 | **The check.** A lost member with a damaged log rightly sealed itself at its first contact. It had applied nothing, so the check took its epoch from its status, which already named the new one. The check now reads the epoch of the node's data, as for seed 64049. That commit's status lacks the field, so this is not replayed. |
+
+Seeds 36479, 42550, 64049, 68580 and 87206 were not replayed. For 68580, by reading, the check has since 6d6dbfef given a leader that has removed a member only its steady time with the old voters (`observe_status`).
+
+### Checks that had been narrowed
+
+| Check | Verdict |
+|---|---|
+| The audit's serial keys | **Partly restored.** An epoch that 0.3.0 recovered is checked from its upgrade on. The original rule, unique keys in all histories, was never promised: the unconfirmed end of a recovered log keeps its keys, which is a known issue with its own test. |
+| The audit's order for each slot | **Restored** for each client, in every kind of storage. A run of 60 s with 9,521 commits and 413 client faults held it. |
+| The audit's coalescing | **Corrected.** It ignored the documented catch-up, and its README called the finding possibly false. The tasks now log each run. An earlier occurrence is accepted only within 1 s of one that a node ran twice, which were 36 of 1,629 on an overloaded machine. A rerun for another cause counts too. |
+| The audit's keyed refusals | **Restored.** Single attempts and refused calls now also go with a key and `Curlew-Only-Attempt`. Their refusal must be `not_executed`, and the others' `unknown`. The audit of recoveries no longer exempts keyed calls. |
+| A watch's `procedure_failed` | **Strict.** A node must have crashed in that query with that key. The check only counted. |
+| A seal after a restart | **Strict.** Any leader of a retired epoch had excused it, at any time. The node must now not have voted since its start, and a node must have served a retired epoch since then, with an entry that it lacks. Planted: `seal-beside-stopped-rival`, seed 108. |
+| `the_founder_waits_for_the_members_…` | **Stricter.** No record may commit while the late member is silent, although a call waits, and all three vote at the first commit. |
+| The overload scenario's backlog | **Restored.** Over 500 calls must be pending after the other procedure's call, as at first. The ten seeds have 580 to 981. |
+| The test of damaged schemas | **Strict.** It compares whole records, apart from the stored form of the table's id and the key. |
+| A fast reader's second wait | **Restored** to a backlog of 12 queues. The client now measures its waits on tokio's clock, which the test pauses. |
+| P5's 2 s on real processes | **Stricter.** Most isolations must be within it, in place of one of ten. Each cannot be, on a machine that may stop a process for longer. The simulator bounds every one. |
+| `status_verify_and_member_…` | **Confirmed.** It repeats only the documented refusal beside a silent voter. `removed_leader_hands_over_…` needs the first attempt to succeed. |
+| `slow_replication`, 12 s and two elections | **Confirmed.** They are the [recorded cost](leader-without-entries-keeps-leading.md) of a fix: 5 s for the handover, and 5 s for the successor's appends. The count of elections is bounded on both sides. |
+| A guest's first of two withdrawals | **Confirmed.** The gateway may act on the first, and then owes no later event. No record of a client shows which it saw. |
+| `session_under_rate_limit` | **Confirmed.** It is exact for the documented rule. |
+| Two leaders after a rollback | **Confirmed.** The check ends only when a leader contradicts what a rolled-back node forgot, after which Raft allows two. That rollback is an [open bug](rollback-evidence.md) with its own tests. |
+| Two planted bugs that remove two guards | **Confirmed.** Either guard alone keeps the behaviour right, so removing one plants no bug. |
+| Two dropped planted bugs | **Restored** as `accept-late-seal` and `ignore-overdue-link`. The second needed a cluster of one node, in which the gateway cannot move. |
+| [Missing tools](missing-tool-skips-tests.md) | **Confirmed.** The function names all five when `PATH` lacks them, and no test has another condition to be skipped. |
+| The test of blocked tasks | **Confirmed.** It runs on a simulated clock. |
+
+### The logic of 0.4.0, planted
+
+`plant` ran only seeds, so it could not show that a scenario catches anything. A bug of `directed_bugs.rs` now names its test. All ten were run, and caught.
+
+| Old logic | Planted bug | Test |
+|---|---|---|
+| A log that a start could not load counts as empty. | `delete-unloaded-log` | `a_lost_member_that_returns_damaged_…` |
+| Kept files are not read first. | `keep-files-without-reading-them` | `a_sealed_node_whose_files_are_damaged_…` |
+| `recover` passes over a damaged, newer log. | `recover-past-damaged-log` | `a_damaged_member_of_a_recovery_…`. It had accepted a record in kept files, although no flag had given that up. |
+| An abandoned recovery serves after a restart. | `serve-abandoned-recovery` | `the_restarted_node_of_an_abandoned_recovery_…`, new |
+| A replayed deploy installs a partial backfill. | `install-partial-backfill` | `a_replay_through_a_backfill_…` in `curlew-state` |
+| A refused retry speaks for a delayed attempt. | `refuse-retry-for-all-attempts` | `an_attempt_that_is_delayed_past_its_refused_retry_…` |
+| Replies overtake results and events. | `let-replies-overtake-results`, `let-replies-overtake-events` | `replies_that_fill_a_connection_stop_neither_…`, new |
+
+Every seed now also replays its last epoch's log on a backup, and compares that with the live state. That cannot catch `install-partial-backfill`: the simulated application's dropped field is
+too small to change a backfill's pace. Files are damaged at three steps of a recovery and a readmission, and not at each of the nine at which nodes crash.
+The simulator runs neither the archive's files, nor the bundler, logins, secrets or a node's memory limit, so their fixes have only their own tests.
