@@ -55,19 +55,72 @@ async fn a_client_that_has_left_gets_no_key_exchange() {
     assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap(), 0);
 }
 
-#[tokio::test]
-async fn a_key_exchange_that_could_only_start_just_before_the_timeout_is_skipped() {
-    let (handshaker, (mut client, server)) =
-        (create_handshaker(), send_client_hello(&mut create_session(false)).await);
+/// Runs `handshake` while no key exchange can start for `duration`.
+async fn delay_key_exchanges<T>(
+    handshaker: &Handshaker,
+    duration: Duration,
+    handshake: impl Future<Output = T>,
+) -> T {
     let permits = handshaker.key_exchange_permits.acquire_many(MAX_KEY_EXCHANGE_COUNT as u32).await.unwrap();
     tokio::time::pause();
     let release_permits = async {
-        tokio::time::sleep(TIMEOUT.mul_f64(0.9)).await;
+        tokio::time::sleep(duration).await;
         drop(permits);
     };
-    let state = BlockedState::new();
-    assert!(tokio::join!(handshaker.accept_stream(server, &state), release_permits).0.is_none());
-    assert_eq!(client.read_to_end(&mut Vec::new()).await.unwrap(), 0);
+    let (output, ()) = tokio::join!(handshake, release_permits);
+    tokio::time::resume();
+    output
+}
+
+/// Returns whether a client that waits for `duration` in the queue gets a `ServerHello`.
+async fn is_answered_after(handshaker: &Handshaker, duration: Duration) -> bool {
+    let ((mut client, server), state) =
+        (send_client_hello(&mut create_session(false)).await, BlockedState::new());
+    // The client never finishes its handshake.
+    assert!(
+        delay_key_exchanges(handshaker, duration, handshaker.accept_stream(server, &state)).await.is_none()
+    );
+    client.read_to_end(&mut Vec::new()).await.unwrap() > 0
+}
+
+#[tokio::test]
+async fn a_key_exchange_that_could_only_start_just_before_the_timeout_is_skipped() {
+    let (handshaker, state) = (create_handshaker(), BlockedState::new());
+    let (mut client, server) = send_client_hello(&mut create_session(false)).await;
+    client.shutdown().await.unwrap();
+    while !server.ready(Interest::READABLE).await.unwrap().is_read_closed() {
+        tokio::task::yield_now().await;
+    }
+    assert!(
+        delay_key_exchanges(&handshaker, TIMEOUT, handshaker.accept_stream(server, &state)).await.is_none()
+    );
+    assert!(!is_answered_after(&handshaker, TIMEOUT.mul_f64(0.9)).await);
+    // No client has left since.
+    tokio::time::pause();
+    tokio::time::advance(TIMEOUT).await;
+    tokio::time::resume();
+    assert!(is_answered_after(&handshaker, TIMEOUT.mul_f64(0.9)).await);
+}
+
+#[tokio::test]
+async fn clients_wait_for_up_to_a_minute_while_none_gives_up() {
+    let handshaker = create_handshaker();
+    for (duration_s, expected) in [(9, true), (55, true), (65, false)] {
+        assert_eq!(
+            is_answered_after(&handshaker, Duration::from_secs(duration_s)).await,
+            expected,
+            "{duration_s} s"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_time_in_a_queue_does_not_count_towards_the_timeout() {
+    let (handshaker, state) = (create_handshaker(), BlockedState::new());
+    let (_client, server) = send_client_hello(&mut create_session(false)).await;
+    let started_at = Instant::now();
+    delay_key_exchanges(&handshaker, 2 * TIMEOUT, handshaker.accept_stream(server, &state)).await;
+    assert!((3 * TIMEOUT..4 * TIMEOUT).contains(&started_at.elapsed()), "{:?}", started_at.elapsed());
 }
 
 #[tokio::test]
