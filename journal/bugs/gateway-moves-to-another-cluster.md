@@ -29,6 +29,9 @@ That is the cost below: a silent address under another name cannot be told from 
 It stays open, with the test `a_gateway_serves_the_only_cluster_that_answers`, which is expected to fail. It was also the only failure in seeds 0 to 99,999 at 53e31a5
 (seed 74856): the simulator listed its spare in `--nodes`, so beside a single member, standalone gateways served only once the spare had joined. It [no longer does](weakened-checks.md).
 
+A later attempt found no fix for a gateway's first start. With two addresses of which one is silent, the gateway gets the same statuses whether the answering node is its cluster beside a spare that never started, or a test cluster
+beside its only real member, which is down. The test needs it to serve the first, and O13 forbids the second. A stored cluster id would help only a restart with the same `--state-dir`, and was not built.
+
 **Cost.** A standalone gateway is not ready while most of `--nodes` neither answers nor appears in the member list. After a restore on other machines it needs a
 restart. An admin request through it takes one more round trip. A node that is not yet a member may refuse calls that its gateway used to pass on. The link and peer protocols changed.
 

@@ -32,7 +32,7 @@ The generator's fix was not measured without the gateway's, so these runs do not
 ## Fixes
 
 The gateway runs at most 32 key exchanges between two passes over its other tasks. It skips one whose client has closed the connection, or that has waited for
-8 s of the 10 s that a handshake may take. Time in that queue no longer counts towards the eviction of a connection.
+8 s of the 10 s that a handshake may take ([now only while clients give up](tls-burst-times-out.md)). Time in that queue no longer counts towards the eviction of a connection.
 
 The generator's host has the ports 1024 to 65535. Its traffic is unchanged.
 
