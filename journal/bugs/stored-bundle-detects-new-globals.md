@@ -21,3 +21,15 @@ Cost: such a bundle's top level runs twice at a load. No stored format changes.
 
 Tests: `stored_bundles` in `curlew-script`, where `a_handler_that_detects_a_newer_global_still_runs` is expected to fail, and
 `load_failures::due_tasks_add_no_record_until_the_application_loads` in `curlew-replica`.
+
+## `ctx.env` and `ctx.crypto`
+
+An independent model tester of the archive found the same mistake in release 0.4.0, which added those members for every bundle. An application of
+0.3.0 with `{ env: settings, ...ctx }` or `ctx.env?.NAME` failed in each such call after the upgrade.
+
+Here the bundles do differ: the manifest has had `integrations` since the same release. When a bundle registers without them, the prelude removes
+both members. That happens before the snapshot and the compiler's dump, so both engines and all nodes agree.
+
+Cost: every load describes its bundle once more.
+
+Test: `a_stored_application_gets_no_context_member_of_a_later_release`, on a backup that 0.3.0 took.

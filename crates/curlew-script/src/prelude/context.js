@@ -95,9 +95,26 @@
     },
   };
 
+  /** Release 0.4.0 added integrations to the manifest, and `env` and `crypto` to `ctx`, without a new format version. */
+  function predatesIntegrations(application) {
+    const earlierFailure = failure;
+    try {
+      return application.describe().integrations === undefined;
+    } catch {
+      // A deploy describes the bundle again, and reports this error.
+      return false;
+    } finally {
+      failure = earlierFailure;
+    }
+  }
+
   globalThis.curlewRegisterApplication = (application) => {
     delete globalThis.curlewRegisterApplication;
     prelude.application = application;
+    if (predatesIntegrations(application)) {
+      delete ctx.env;
+      delete ctx.crypto;
+    }
   };
   // The bundle decides whether a caught failure counts, so that a stored one runs as it did when it was deployed.
   globalThis.curlewRegisterApplication.takeFailure = () => {

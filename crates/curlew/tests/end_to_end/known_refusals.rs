@@ -10,7 +10,6 @@ use crate::support::*;
 
 /// The fixture is a backup that release 0.3.0 took of `own_env_app/app.ts`.
 #[test]
-#[should_panic(expected = "known issue: ctx.env")]
 fn a_stored_application_gets_no_context_member_of_a_later_release() {
     let directory = tempfile::tempdir().unwrap();
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/own_env_app/backup-0.3.0.tar.gz");
@@ -19,9 +18,9 @@ fn a_stored_application_gets_no_context_member_of_a_later_release() {
     cluster.nodes_mut()[0].start().unwrap();
     cluster.run_admin_command(["restore".into(), directory.path().join("backup")]).unwrap();
     let admin = create_caller(&cluster, "admin", "admin");
-    assert_eq!(admin.call("getCurrency", json!({ "member": "config" })), "EUR");
-    let body = admin.send("getCurrency", json!({ "member": "env" })).body;
-    assert_eq!(body["result"], "EUR", "known issue: ctx.env replaces the application's own: {body}");
+    for member in ["config", "env", "crypto"] {
+        assert_eq!(admin.call("getCurrency", json!({ "member": member })), "EUR", "{member}");
+    }
 }
 
 #[test]
