@@ -15,7 +15,6 @@ mod import_replace;
 mod imports;
 mod integrations;
 mod known_recovery_issues;
-mod known_refusals;
 mod local;
 mod monitoring;
 mod pauses;

@@ -159,3 +159,19 @@ fn a_cursor_of_a_recovery_that_the_majority_outlived_gets_a_gap_notice() {
     let verdict = read_resume_verdict(&cluster, &url, response.body["cursor"].as_str().unwrap());
     assert_eq!(verdict, "event: gap", "known issue: no gap notice follows a cursor of an outlived recovery");
 }
+
+#[test]
+fn an_export_from_a_sealed_node_says_that_it_is_sealed() {
+    let (mut cluster, _) = start_cluster(2);
+    cluster.nodes_mut()[1].kill().unwrap();
+    cluster.run_admin_command(["recover", "--accept-data-loss", "--lost=n2"]).unwrap();
+    cluster.wait_for_leader().unwrap();
+    cluster.nodes_mut()[1].start().unwrap();
+    let is_sealed = |status: &NodeStatus| status.role == Role::Sealed;
+    cluster.wait_for_statuses("n2 to be sealed", |statuses| statuses[1].clone().filter(is_sealed)).unwrap();
+    let mut command = cluster.create_command();
+    command.args(["export", "jobs", "--timeout=3s", "--url", &cluster.urls()[1]]);
+    let error = run_failing(command.arg("--secret-file").arg(cluster.secret_file()));
+    assert!(!error.contains("Usage:"), "{error}");
+    assert!(error.contains("sealed"), "{error}");
+}

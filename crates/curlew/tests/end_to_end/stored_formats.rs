@@ -210,3 +210,18 @@ fn a_fixture_of_this_version_opens_with_its_contents() {
         run_successful(Command::new("tar").arg("-czf").arg(archive).arg("-C").arg(fixture.0.path()).arg("."));
     }
 }
+
+/// The fixture is a backup that release 0.3.0 took of `own_env_app/app.ts`.
+#[test]
+fn a_stored_application_gets_no_context_member_of_a_later_release() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/own_env_app/backup-0.3.0.tar.gz");
+    run_successful(Command::new("tar").args(["-xzf", archive, "-C"]).arg(directory.path()));
+    let mut cluster = prepare_node();
+    cluster.nodes_mut()[0].start().unwrap();
+    cluster.run_admin_command(["restore".into(), directory.path().join("backup")]).unwrap();
+    let admin = create_caller(&cluster, "admin", "admin");
+    for member in ["config", "env", "crypto"] {
+        assert_eq!(admin.call("getCurrency", json!({ "member": member })), "EUR", "{member}");
+    }
+}
