@@ -150,6 +150,50 @@ fn revocation_of_a_token_that_awaits_its_check_closes_the_connection() {
 }
 
 #[test]
+#[should_panic(
+    expected = "known issue: a revocation ends a listener whose last event awaits an access check"
+)]
+fn a_revoked_listener_gets_the_last_event_that_awaits_an_access_check() {
+    let revoke_after_event = |is_held: bool| {
+        let mut simulation = start_listener(mint_token("ann", &[], OLD_TIME_MS, HOUR), "a");
+        if is_held {
+            // A deploy makes every listener's access due for a check, which would allow this one.
+            let cursor = simulation.cluster.commit(&[], &json!(null));
+            let reset =
+                AccessResponse::Reset { through: cursor.position.seq, cursor, rules: Default::default() };
+            for link in simulation.list_links(0) {
+                simulation.core.handle_link_response(
+                    simulation.now,
+                    link,
+                    LinkResponse::Access(reset.clone()),
+                );
+            }
+        }
+        // The verdicts arrive just after the revocation.
+        let mut verdicts = Vec::new();
+        simulation.map_response = Box::new(move |response| match response {
+            LinkResponse::Access(_) => {
+                verdicts.push(response);
+                Vec::new()
+            }
+            LinkResponse::Revoked(_) => [response].into_iter().chain(verdicts.drain(..)).collect(),
+            response => vec![response],
+        });
+        simulation.cluster.commit(&["a"], &json!(null));
+        simulation.run_for_ms(10);
+        simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+        simulation.read_transcript(0, 100)
+    };
+    assert_eq!(revoke_after_event(false), ["a 1", "closed token_revoked"]);
+    let transcript = revoke_after_event(true);
+    assert_eq!(transcript.last().unwrap(), "closed token_revoked");
+    assert!(
+        transcript == ["a 2", "closed token_revoked"],
+        "known issue: a revocation ends a listener whose last event awaits an access check"
+    );
+}
+
+#[test]
 fn unchecked_token_does_not_extend_the_connection() {
     let token = mint_token("ann", &["member"], START_UNIX_TIME_MS, Duration::from_secs(1));
     let mut simulation = start_listener(token, "private");
