@@ -241,6 +241,8 @@ impl SharedLog {
 
     pub fn adopt_files(&self) -> Result<()> {
         self.run_step(|anchor| {
+            // A compacted segment is not adopted, so a crash must not undo its removal.
+            self.directory.sync()?;
             for number in anchor.first_segment..=anchor.last_segment {
                 let file = match self.directory.open_file(FileName::Segment(number)) {
                     // The start has skipped it.

@@ -159,6 +159,19 @@ fn a_copy_is_reported_until_it_is_adopted() {
     }
 }
 
+#[test]
+fn a_copy_that_was_compacted_before_its_adoption_is_intact_after_a_crash() {
+    for seed in 0..50 {
+        let (disk, _, model) = write_log(seed);
+        disk.restore_image(&disk.capture_image(), false);
+        let WalRecovery::Copied(mut wal, _) = open_wal(&disk) else { panic!("the log is not a copy") };
+        wal.compact(LogIndex(model.get_last_index())).unwrap();
+        wal.adopt_files().unwrap();
+        disk.crash();
+        assert!(matches!(open_wal(&disk), WalRecovery::Intact(..)), "seed {seed}");
+    }
+}
+
 /// Returns a function that writes the present files of `disk` over the later ones, which keep their identities.
 fn copy_files(disk: &MemoryDisk) -> impl FnOnce() {
     let mut files = Vec::from_iter(disk.get_file_sizes().into_iter().map(|(name, _)| (name, Vec::new())));
