@@ -12,8 +12,19 @@ Counting every silent member as 2 s away was rejected. With one member down, all
 
 A voter that runs 0.4.0 names no members, and is taken to reach the same ones as the leader.
 
-## What remains
+## A leader that cannot reach a member
 
-A leader that itself cannot reach a member stays, and that member does not serve. The first version applied the rule to the leader too, so it
+Such a leader stayed, and that member did not serve. The first version applied the rule to the leader too, so it
 handed over to a voter that reached everyone. That broke the simulator's check that a leader with a healthy majority keeps its term whatever
-happens to the other nodes, and was undone. The expected failure is `replica_that_reaches_every_follower_but_not_the_leader_serves`.
+happens to the other nodes, and was undone.
+
+The leader now hands over once a voter has, for 15 s, reached all of its members and another. So a passing fault of a follower still moves nothing. Each such handover adds a member, and the first
+rule keeps the leadership from returning, so it cannot cycle. An operator's choice holds for its minute. The cost is one handover, possibly to a farther region, and the member is out of service until then.
+If no voter reaches every member, one stays out: only relaying the log through followers would help, and that was not built.
+
+Tests: `replica_that_reaches_every_follower_but_not_the_leader_serves`, `leadership_leaves_a_failed_link_once_and_does_not_return_by_priority` and `leadership_stays_if_no_voter_reaches_more_members`.
+
+## A transfer through a removed node
+
+An independent model tester of the operator's tools saw `curlew leader transfer` time out when its first URL was a removed node that still ran. That node follows no leader, so it never sent the request, and its
+`outcome_unknown` kept the command from trying the next URL. A node that has had no leader to ask for 2 s now answers `unavailable`. Test: `transfer_through_a_removed_node_is_refused_so_that_another_node_gets_it`.

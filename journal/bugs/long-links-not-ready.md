@@ -19,7 +19,7 @@ only when a heartbeat with a proof arrives, so a follower without a leader still
 
 ## Cost
 
-Six times as many probes on such links. Nothing changes on shorter ones. Above about 940 ms the proof still [expires between two probes](long-links-fail-calls.md).
+Six times as many probes on such links. Nothing changes on shorter ones. Above about 940 ms the proof still [expired between two probes](long-links-fail-calls.md).
 
 ## Test
 

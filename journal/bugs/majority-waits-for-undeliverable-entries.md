@@ -40,6 +40,11 @@ or of five voters one is silent and two have restarted. They get the same messag
 and were rolled back, so only a copy can end that wait safely. The expected failure is
 `majority_elects_beside_a_restarted_voter_whose_last_entry_cannot_arrive`.
 
+That case was weighed again, for its holder that led and has restarted. In the test, the holder appends an entry and nobody gets it. In a second run, the voter that later restarts acknowledges it, the holder
+commits it and answers the client, and loses power before it stores its commit index. That voter's disk is then rolled back. One old disk of three is within the fault model. The third voter saw neither step, and all
+disks and messages are then equal in both runs. The first needs an election without the entry, and the second forbids it. Storing the commit index before each answer would separate them, for a second sync on every write, and
+only if the holder led. Neither that nor a copy in pieces that the link passes was built: the path's limit is unknown, and TCP merges pieces.
+
 ## Cost
 
 Two optional fields in each report. A former leader that runs 0.4.0 sends neither, and is awaited as before.

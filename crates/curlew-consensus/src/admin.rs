@@ -10,7 +10,7 @@ use crate::api::Output;
 use crate::bootstrap::check_initialization;
 use crate::context::Context;
 use crate::error::AdminError;
-use crate::membership::MemberRole;
+use crate::membership::{MemberRole, NO_ID};
 use crate::message::{
     AdminReport, AdminResult, Body, BootId, ChangeRequest, Command, GroupMessage, MemberChange,
 };
@@ -216,9 +216,14 @@ impl Operation {
                     _ if !reports.contains_key(name) && is_overdue && !self.is_started => {
                         return Err(AdminError::MemberSilent(name.clone()));
                     }
+                    _ if leader_id == NO_ID && is_overdue && !self.is_started => {
+                        return Err(AdminError::NoLeader(
+                            explain_not_ready(node).unwrap_or_else(|| "an election is running".to_owned()),
+                        ));
+                    }
                     // A voter that already leads gets the request too, and then keeps the leadership like a successor.
                     Some(successor_id) if successor_id == leader_id || reports.contains_key(name) => {
-                        self.is_started |= successor_id != leader_id;
+                        self.is_started |= successor_id != leader_id && leader_id != NO_ID;
                         let (request, sender) =
                             (GroupMessage::HandoverRequest { successor_id }, node.context.sender);
                         match &mut node.leadership {

@@ -23,7 +23,7 @@ use crate::rejoin::Rejoin;
 use crate::seal::KeptFiles;
 use crate::stalls::Stall;
 use crate::trust::{Damage, Trust};
-use crate::{discovery, follower, sealing, status, tail_fetch, voting};
+use crate::{discovery, follower, majority_proof, sealing, status, tail_fetch, voting};
 
 /// A node whose log lacks more committed entries than this is catching up.
 const MAX_MISSING_ENTRY_COUNT: u64 = 256;
@@ -74,7 +74,10 @@ impl Consensus {
         let handover_deadline = self.node.leadership.as_ref().and_then(Leadership::get_handover_deadline);
         let deadline =
             voting::get_campaign_deadline(&self.node).or(handover_deadline).unwrap_or(Duration::MAX);
-        self.node.context.now + deadline.min(self.next_tick_at).saturating_sub(self.node.context.run_time)
+        let (now, run_time) = (self.node.context.now, self.node.context.run_time);
+        let proof_expiry = self.node.freshness.get_proof_expiry().filter(|expiry| *expiry > now);
+        (now + deadline.min(self.next_tick_at).saturating_sub(run_time))
+            .min(proof_expiry.unwrap_or(Duration::MAX))
     }
 
     /// Returns the next thing to do. Drain it after each batch of inputs: whatever the batch caused
@@ -101,7 +104,8 @@ impl Consensus {
         self.advance_time(now);
         let (run_time, node) = (self.node.context.run_time, &mut self.node);
         if run_time >= self.next_tick_at {
-            self.next_tick_at = run_time + node.context.config.timeouts.heartbeat;
+            let heartbeat = node.context.config.timeouts.heartbeat;
+            self.next_tick_at = run_time + heartbeat.min(majority_proof::compute_renewal_interval(node));
             node.context.needs_maintenance = true;
             node.writes.set_deferral(None);
             if node.writes.is_identity_durable() {
@@ -131,6 +135,9 @@ impl Consensus {
     pub fn handle_message(&mut self, now: Duration, from: &NodeName, message: Message) {
         self.advance_time(now);
         let (node, sender) = (&mut self.node, message.sender);
+        if let Some(leadership) = &mut node.leadership {
+            leadership.record_contact(node.context.run_time, sender.id);
+        }
         match message.body {
             // A node shows its id to nobody until the id is durable.
             _ if *from == node.context.config.name || !node.writes.is_identity_durable() => {}
@@ -177,15 +184,20 @@ impl Consensus {
     /// Notes that every write up to `id` is durable, and that the WAL then counted `sync_count` syncs.
     pub fn handle_write_completed(&mut self, now: Duration, id: WriteId, sync_count: u64) {
         let node = self.advance_time(now);
+        let was_vote_durable = node.writes.is_vote_durable(&node.group);
         let Some((last_index, latency)) = node.writes.complete_writes(&mut node.context, id) else { return };
         node.context.sender.sync_count = node.context.sender.sync_count.max(sync_count);
         node.election.set_write_latency(latency);
         node.group.record_persisted(last_index);
         node.observe_group();
-        if node.writes.release_messages(&mut node.context) {
+        let has_own_vote = node.group.get_state().vote == node.context.sender.id
+            && !was_vote_durable
+            && node.writes.is_vote_durable(&node.group);
+        if node.writes.release_messages(&mut node.context) || has_own_vote {
             // The election can only now proceed.
             node.election.restart_timer(&mut node.context);
         }
+        voting::count_early_votes(node);
     }
 
     /// Notes that a write failed for lack of space. The caller retries it until it completes.
@@ -467,6 +479,11 @@ impl Consensus {
     pub fn compute_peer_delay(&self, name: &NodeName) -> Option<Duration> {
         let own_delay = (*name == self.node.context.config.name).then_some(Duration::ZERO);
         own_delay.or(self.node.paths.compute_delay(self.node.context.run_time, name))
+    }
+
+    /// Returns the shortest and the longest recent round trip from this leader to a majority. Both are zero on a follower.
+    pub fn get_majority_round_trips(&self) -> (Duration, Duration) {
+        self.node.leadership.as_ref().and_then(Leadership::get_round_trip_range).unwrap_or_default()
     }
 
     /// Notes that a connection to `peer` loses packets, which counts as `delay`. Repeat it while the loss lasts.

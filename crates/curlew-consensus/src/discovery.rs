@@ -6,17 +6,23 @@ use std::time::Duration;
 use curlew_types::NodeName;
 
 use crate::api::Output;
-use crate::follower::MIN_LONG_ROUND_TRIP;
+use crate::majority_proof;
 use crate::message::{Body, Condition, Probe, Report, Sender};
 use crate::node::Node;
+use crate::peers::{SETTLED_PROBE_INTERVAL, UNSETTLED_PROBE_INTERVAL};
 use crate::sealing::observe_epochs;
 use crate::trust::Damage;
 
 pub(crate) fn probe_peers(node: &mut Node, has_operation: bool) {
-    let has_long_link = node.election.get_leader_round_trip() >= MIN_LONG_ROUND_TRIP;
-    let is_settled = !has_operation && node.is_settled() && node.has_majority() && !has_long_link;
+    let interval = if majority_proof::needs_probes(node) {
+        UNSETTLED_PROBE_INTERVAL.min(majority_proof::compute_renewal_interval(node))
+    } else if !has_operation && node.is_settled() && node.has_majority() {
+        SETTLED_PROBE_INTERVAL
+    } else {
+        UNSETTLED_PROBE_INTERVAL
+    };
     let context = &mut node.context;
-    for name in context.peers.poll_probes(is_settled) {
+    for name in context.peers.poll_probes(interval) {
         let address = context.config.peers[&context.config.name].clone();
         let membership_key = context.peers.get_newest().get_key();
         context.send(&name, Body::Probe(Probe { sent_at: context.now, address, membership_key }));
@@ -82,5 +88,6 @@ pub(crate) fn handle_report(node: &mut Node, from: &NodeName, sender: Sender, re
         node.distrust_id(Damage { reason, ..Damage::default() });
     }
     node.context.peers.record_sync_count(from, sender);
+    majority_proof::renew_from_probes(node);
     node.context.needs_maintenance = true;
 }

@@ -1,6 +1,7 @@
 //! When a node campaigns, which vote requests it answers, and whether it is eligible to lead.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -52,8 +53,12 @@ pub(crate) struct Election {
     ignored_request: Option<IgnoredRequest>,
     /// The term of the last leader that handed over to this node, and what it passed on.
     succession: (u64, Succession),
+    /// The term that a handover starts, and its [`Succession::write_allowance`], until that term has a leader.
+    handover_allowance: (u64, Duration),
     /// The [`Succession::handover_count`] with which this node stopped leading, until it hears another leader.
     own_handover_count: usize,
+    /// The term and the message of each vote that arrived before this candidate's own was durable.
+    early_votes: BTreeMap<RaftId, (u64, GroupMessage)>,
 }
 
 #[derive(Clone, Copy)]
@@ -110,6 +115,25 @@ impl Election {
 
     pub fn record_handover(&mut self, term: u64, succession: Succession) {
         self.succession = (term, succession);
+        self.set_handover_allowance(term + 1, succession.write_allowance);
+    }
+
+    pub fn set_handover_allowance(&mut self, term: u64, write_allowance: Duration) {
+        self.handover_allowance = (term, write_allowance);
+    }
+
+    /// Returns how long this term's election may wait for the other voters' disks.
+    pub fn get_handover_allowance(&self) -> Duration {
+        let (term, write_allowance) = self.handover_allowance;
+        if term == self.observed_term { write_allowance } else { Duration::ZERO }
+    }
+
+    pub fn hold_early_vote(&mut self, from: RaftId, term: u64, message: GroupMessage) {
+        self.early_votes.insert(from, (term, message));
+    }
+
+    pub fn take_early_votes(&mut self) -> BTreeMap<RaftId, (u64, GroupMessage)> {
+        std::mem::take(&mut self.early_votes)
     }
 
     pub fn record_leadership_end(&mut self, handover_count: usize) {
@@ -126,10 +150,6 @@ impl Election {
         run_time >= self.leader_heard_at + self.get_max_timeout()
     }
 
-    pub fn get_leader_round_trip(&self) -> Duration {
-        self.leader_round_trip
-    }
-
     pub fn set_leader_round_trip(&mut self, round_trip: Duration) {
         self.leader_round_trip = round_trip;
     }
@@ -140,6 +160,9 @@ impl Election {
 
     pub fn record_leader_contact(&mut self, context: &mut Context, group: &RaftGroup) {
         self.own_handover_count = 0;
+        if self.handover_allowance.0 <= group.get_term() {
+            self.handover_allowance = Default::default();
+        }
         let silence = context.run_time - std::mem::replace(&mut self.leader_heard_at, context.run_time);
         if self.cause.replace(CampaignCause::LeaderSilent).is_some() {
             context.stalls.record_stall(context.now, Stall::LinkDelay, silence);
@@ -151,7 +174,8 @@ impl Election {
     /// Restarts the timer with a random timeout, plus the two writes that an election waits for.
     pub fn restart_timer(&mut self, context: &mut Context) {
         let timeout = context.rng.random_range(self.timeouts.min_election..self.timeouts.max_election);
-        let write_allowance = (self.write_latency * 2).min(MAX_WRITE_LATENCY_ALLOWANCE);
+        let write_allowance =
+            (self.write_latency * 2).max(self.get_handover_allowance()).min(MAX_WRITE_LATENCY_ALLOWANCE);
         self.deadline = context.run_time + self.apply_backoff(timeout) + write_allowance;
     }
 

@@ -161,4 +161,7 @@ pub enum AdminError {
         /// The member with the newest usable log.
         source_name: NodeName,
     },
+    /// `leader transfer` ran on a node that could not send its request. Another node may.
+    #[error("this node follows no leader: {0}")]
+    NoLeader(String),
 }

@@ -2,21 +2,16 @@
 
 use std::time::Duration;
 
-use curlew_types::limits::MAJORITY_TIMEOUT_MS;
-
 use crate::applier::{Activity, CheckpointNeed};
 use crate::leader::MAX_SUCCESSOR_LAG_BYTES;
 use crate::log::is_valid_entry;
+use crate::majority_proof;
 use crate::membership::{LogPosition, RaftId};
 use crate::message::{
     Condition, Fingerprint, FollowerPosition, GroupMessage, Heartbeat, HeartbeatResponse, WireEntry,
 };
 use crate::node::Node;
 use crate::voting::may_campaign;
-
-/// A leader's proof of a majority is two round trips old when it arrives. From this round trip on, a follower
-/// proves the majority with its own probes, which take one.
-pub(crate) const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(250);
 
 /// Handles a message that only a leader sends. `term` is at least this node's term.
 pub(crate) fn handle_leader_message(node: &mut Node, leader_id: RaftId, term: u64, message: GroupMessage) {
@@ -45,6 +40,7 @@ pub(crate) fn handle_leader_message(node: &mut Node, leader_id: RaftId, term: u6
             }
         }
         GroupMessage::TimeoutNow(succession) if may_campaign(node) => {
+            learn_leader_commit(node, succession.commit_index);
             node.election.record_handover(term, succession);
             node.group.step(leader_id, term, message);
         }
@@ -75,10 +71,10 @@ fn handle_heartbeat(node: &mut Node, heartbeat: Heartbeat) {
         return node.context.send_to_id(leader_id, term, GroupMessage::FenceRequest);
     }
     let proof_at = heartbeat.majority_proof_us.map(|time_us| Duration::from_micros(time_us).min(now));
-    // The leader's proof takes two round trips. An older one means that its messages, and so its commits, are late.
-    let max_proof_age = Duration::from_millis(2 * MAJORITY_TIMEOUT_MS);
-    let probed_at = proof_at.filter(|at| now < *at + max_proof_age).and_then(|_| find_probed_majority(node));
-    node.freshness.record_progress(proof_at.max(probed_at), 0);
+    if let Some(proof_at) = proof_at {
+        node.freshness.record_leader_proof(&node.context, term, proof_at);
+        majority_proof::renew_from_probes(node);
+    }
 
     let is_missing_entries = update_checkpoint_need(node, heartbeat.position);
     let persisted_index = node.group.get_persisted_index();
@@ -122,22 +118,6 @@ pub(crate) fn update_checkpoint_need(
         }
     }
     true
-}
-
-/// Returns, on a long link, the time of the latest probes that a majority has answered in this node's term.
-fn find_probed_majority(node: &Node) -> Option<Duration> {
-    if node.election.get_leader_round_trip() < MIN_LONG_ROUND_TRIP || !node.is_settled() {
-        return None;
-    }
-    let (context, term) = (&node.context, node.group.get_term());
-    context.peers.get_newest().compute_quorum_value(|id, name| {
-        if id == context.sender.id {
-            return Some(context.now);
-        }
-        let (_, report) = context.peers.get_recent_reports().find(|(other, _)| *other == name)?;
-        let is_following = report.id == id && report.term == term && report.is_acknowledging();
-        is_following.then_some(report.probe_sent_at.min(context.now))
-    })
 }
 
 /// Returns the index at which a leader's `message` contradicts this node's log, if it does.

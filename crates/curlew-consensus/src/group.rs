@@ -1,6 +1,7 @@
 //! The only module that uses the `raft` crate, which decides elections, log matching and commitment.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
@@ -243,7 +244,7 @@ impl RaftGroup {
                 (fields.log_term, fields.reject_hint) = (hint.term, hint.index);
                 MessageType::MsgAppendResponse
             }
-            GroupMessage::VoteRequest { is_pre_vote, is_handover, last, commit } => {
+            GroupMessage::VoteRequest { is_pre_vote, is_handover, last, commit, .. } => {
                 (fields.log_term, fields.index) = (last.term, last.index);
                 (fields.commit_term, fields.commit) = (commit.term, commit.index);
                 fields.context = Bytes::from_static(if is_handover { raft::CAMPAIGN_TRANSFER } else { &[] });
@@ -341,6 +342,7 @@ fn convert_message(message: &eraftpb::Message) -> Option<GroupMessage> {
             is_handover: message.context == raft::CAMPAIGN_TRANSFER,
             last: LogPosition { term: message.log_term, index: message.index },
             commit,
+            write_allowance: Duration::ZERO,
         },
         MsgRequestVoteResponse | MsgRequestPreVoteResponse => {
             GroupMessage::VoteResponse { is_pre_vote, is_granted: !message.reject, commit }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_storage::LogEntry;
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 use curlew_types::{LogIndex, Term};
 
 use crate::api::Writable;
@@ -28,6 +29,10 @@ const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
 const CHECK_QUORUM_TIMEOUT_COUNT: u32 = 3;
 /// A follower's round trip falls at once, and rises by this share of each longer one's excess.
 const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
+/// Shorter than the second in which cluster time follows a longer delay, and longer than it takes to follow a shorter one.
+const ROUND_TRIP_WINDOW: Duration = Duration::from_millis(700);
+/// The round trips that stay past that window, so that the shortest is never that of one stall.
+const MIN_ROUND_TRIP_COUNT: usize = 4;
 /// The requests that a leader holds. A dropped one is retried.
 const MAX_PENDING_READS: usize = 4096;
 /// With rounds further apart, syncs cost little, and no next round would soon replace a slow follower.
@@ -48,10 +53,16 @@ pub(crate) struct Leadership {
     round: u64,
     /// The latest round that a quorum has answered.
     confirmed_round: u64,
+    /// How long that took, if it was since the last tick.
+    confirmed_round_trip: Option<Duration>,
+    /// The time and the `confirmed_round_trip` of each tick within [`ROUND_TRIP_WINDOW`].
+    recent_round_trips: VecDeque<(Duration, Duration)>,
     /// A time on this node's clock at or after which a majority followed a leader.
     majority_proof_at: Option<Duration>,
-    /// The next value of `majority_proof_at`, which waits for this term's first commit.
+    /// The next value of `majority_proof_at`, which waits until the commit index is known to be complete.
     pending_proof_at: Option<Duration>,
+    /// The last entry of an earlier term, if this node has had a proof since its start.
+    inherited_index: Option<u64>,
     followers: BTreeMap<RaftId, Follower>,
     /// When the newest proposal arrived, on this node's clock.
     proposed_at: Option<Duration>,
@@ -77,6 +88,8 @@ struct Handover {
     /// When the successor campaigns without the rest of the log, which a slow leader may never deliver. The calls in
     /// those uncommitted entries are resent.
     catch_up_deadline: Option<Duration>,
+    /// Until then, the successor campaigns only once the whole log has committed. It can then serve without another sync.
+    commit_deadline: Duration,
     /// This leader's disk, applier or executor has stalled.
     is_for_stall: bool,
 }
@@ -84,7 +97,10 @@ struct Handover {
 #[derive(Default)]
 struct Follower {
     boot_id: BootId,
+    /// When its last acknowledgement arrived.
     heard_at: Option<Duration>,
+    /// When its last message of any kind arrived.
+    contacted_at: Duration,
     answered_round: u64,
     /// See [`Heartbeat::round_trip_us`].
     round_trip_us: u64,
@@ -124,6 +140,8 @@ impl Leadership {
         let leadership = Self { term, started_at: run_time, election_timeout, ..Self::default() };
         Self {
             pending_proof_at: majority_proof_at,
+            // `raft` has appended this term's empty entry.
+            inherited_index: majority_proof_at.map(|_| generation_start_index - 1),
             generation_start_index,
             placement: Placement::new(run_time, succession),
             ..leadership
@@ -146,6 +164,13 @@ impl Leadership {
 
     pub fn get_majority_proof(&self) -> Option<Duration> {
         self.majority_proof_at
+    }
+
+    pub fn get_round_trip_range(&self) -> Option<(Duration, Duration)> {
+        // A longer one was a pause, or no node served meanwhile.
+        let limit = Duration::from_millis(MAJORITY_TIMEOUT_MS);
+        let round_trips = self.recent_round_trips.iter().map(|(_, round_trip)| limit.min(*round_trip));
+        round_trips.clone().min().zip(round_trips.max())
     }
 
     pub fn is_awaiting_appends(&self) -> bool {
@@ -249,9 +274,7 @@ impl Leadership {
             _ => group.step(sender.id, self.term, message),
         }
         self.publish_majority_proof(group);
-        if let Some(handover) =
-            self.handover.filter(|running| is_acknowledgement && running.successor_id == sender.id)
-        {
+        if let Some(handover) = self.handover.filter(|_| is_acknowledgement) {
             self.request_campaign(context, group, handover);
         }
     }
@@ -288,7 +311,12 @@ impl Leadership {
             let message = GroupMessage::AppendAccepted { index: response.durable_index };
             channel.group.step(channel.id, self.term, message);
         }
+        let previous_round = self.confirmed_round;
         self.confirm_round(channel.group);
+        if self.confirmed_round > previous_round {
+            self.confirmed_round_trip =
+                Some(Duration::from_micros(now_us.saturating_sub(self.confirmed_round)));
+        }
     }
 
     fn confirm_round(&mut self, group: &RaftGroup) {
@@ -306,10 +334,13 @@ impl Leadership {
         }
     }
 
-    /// A node with a proof serves its state as current. Until an entry of its own term commits, a leader's commit index
-    /// may lack entries that its predecessor acknowledged.
+    /// A node with a proof serves its state as current. While an inherited entry is not known to have committed, a
+    /// leader's commit index may lack entries that its predecessor acknowledged.
     fn publish_majority_proof(&mut self, group: &RaftGroup) {
-        let proof_at = self.pending_proof_at.take_if(|_| group.has_committed_in_term());
+        let has_inherited_commits =
+            self.inherited_index.is_some_and(|index| index <= group.get_commit_index());
+        let proof_at =
+            self.pending_proof_at.take_if(|_| has_inherited_commits || group.has_committed_in_term());
         self.majority_proof_at = self.majority_proof_at.max(proof_at);
     }
 
@@ -320,13 +351,35 @@ impl Leadership {
         id == context.sender.id || heard_at.is_some_and(|at| context.run_time < at + timeout)
     }
 
+    pub fn record_contact(&mut self, run_time: Duration, id: RaftId) {
+        if let Some(follower) = self.followers.get_mut(&id) {
+            follower.contacted_at = run_time;
+        }
+    }
+
+    /// Returns whether the acknowledgements of `id` may be in transit. After a rise of the round trip they pause for all
+    /// of it, and the follower's other messages for half.
+    fn is_delayed(&self, run_time: Duration, id: RaftId) -> bool {
+        self.followers.get(&id).is_some_and(|follower| {
+            follower.heard_at.is_some_and(|at| run_time < at + Duration::from_millis(MAJORITY_TIMEOUT_MS))
+                && run_time < follower.contacted_at + self.election_timeout * CHECK_QUORUM_TIMEOUT_COUNT
+        })
+    }
+
     /// Sends heartbeats, or steps down if this leader cannot commit. Returns whether it has stepped down although a
     /// quorum answers. No handover reaches the followers that get no entries, and they refuse every candidate until the
     /// heartbeats stop.
     pub fn handle_tick(&mut self, context: &mut Context, group: &mut RaftGroup, timeout: Duration) -> bool {
         self.election_timeout = timeout;
+        while self.recent_round_trips.len() > MIN_ROUND_TRIP_COUNT
+            && context.run_time >= self.recent_round_trips[0].0 + ROUND_TRIP_WINDOW
+        {
+            self.recent_round_trips.pop_front();
+        }
+        self.recent_round_trips
+            .extend(self.confirmed_round_trip.take().map(|round_trip| (context.run_time, round_trip)));
         let membership = group.get_membership();
-        let is_responsive = |id| self.is_responsive(context, id);
+        let is_responsive = |id| self.is_responsive(context, id) || self.is_delayed(context.run_time, id);
         let is_in = |id, state| self.get_append_state(context, group, id) == Some(state);
         let has_log =
             |id| id == context.sender.id || group.get_matched_index(id) >= group.get_log().get_last_index();
@@ -505,13 +558,14 @@ impl Leadership {
                 own.compute_call_delay().as_millis(),
                 estimate.compute_call_delay().as_millis()
             ),
+            Cause::UnreachableMember => format!("{name} reaches a member that this node does not"),
             Cause::Priority => format!("{name} has the higher --leader-priority {}", estimate.priority),
         };
         let handover = Handover {
             successor_id: successor.id,
             succession: self.placement.get_succession(context.sender.id),
             catch_up_deadline: (cause == Cause::Slow).then(|| run_time + self.election_timeout / 4),
-            is_for_stall: false,
+            ..Handover::default()
         };
         self.begin_handover(context, group, handover, &description);
         Some(cause)
@@ -527,10 +581,23 @@ impl Leadership {
         }
     }
 
-    fn begin_handover(&mut self, context: &mut Context, group: &RaftGroup, handover: Handover, cause: &str) {
+    fn begin_handover(
+        &mut self,
+        context: &mut Context,
+        group: &RaftGroup,
+        mut handover: Handover,
+        cause: &str,
+    ) {
+        // The last entry can wait for the write before it, and then for its own.
+        let latencies =
+            self.list_successors(context, group).into_iter().map(|(_, voter)| voter.write_latency);
+        let write_allowance = latencies.max().unwrap_or_default().min(context.config.timeouts.stall) * 2;
+        handover.succession.write_allowance = write_allowance;
+        handover.commit_deadline = context.run_time + write_allowance;
         // The successor must report its eligibility again before it is chosen a second time.
         self.followers.entry(handover.successor_id).or_default().is_eligible = false;
-        (self.handover, self.handover_deadline) = (Some(handover), context.run_time + self.election_timeout);
+        (self.handover, self.handover_deadline) =
+            (Some(handover), handover.commit_deadline + self.election_timeout);
         self.start_generation(group);
         context.stalls.log_election_event(self.term, "handing over", cause);
         self.request_campaign(context, group, handover);
@@ -538,7 +605,11 @@ impl Leadership {
 
     /// This is repeated, because a successor ignores it while it writes, or applies a configuration.
     fn request_campaign(&self, context: &mut Context, group: &RaftGroup, handover: Handover) {
-        let has_log = group.get_matched_index(handover.successor_id) == group.get_log().get_last_index();
+        let (last_index, commit_index) = (group.get_log().get_last_index(), group.get_commit_index());
+        let has_log = group.get_matched_index(handover.successor_id) == last_index;
+        let awaits_commit = commit_index < last_index
+            && handover.catch_up_deadline.is_none()
+            && context.run_time < handover.commit_deadline;
         let is_overdue = handover.catch_up_deadline.is_some_and(|deadline| context.run_time >= deadline);
         // This node does not vote for a shorter log than its own.
         let has_other_quorum = || {
@@ -548,11 +619,11 @@ impl Leadership {
                     && context.peers.is_voting(id, name)
             })
         };
-        if group.is_leader() && (has_log || (is_overdue && has_other_quorum())) {
+        if group.is_leader() && !awaits_commit && (has_log || (is_overdue && has_other_quorum())) {
             context.send_to_id(
                 handover.successor_id,
                 self.term,
-                GroupMessage::TimeoutNow(handover.succession),
+                GroupMessage::TimeoutNow(Succession { commit_index, ..handover.succession }),
             );
         }
     }

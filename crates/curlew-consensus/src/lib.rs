@@ -28,6 +28,7 @@ mod group;
 mod kept_files;
 mod leader;
 mod log;
+mod majority_proof;
 mod membership;
 mod message;
 mod node;

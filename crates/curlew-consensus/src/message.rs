@@ -136,6 +136,12 @@ pub(crate) struct Succession {
     pub predecessor_id: Option<RaftId>,
     /// An operator chose the successor.
     pub is_manual: bool,
+    /// The commit index of the leader that hands over. Release 0.4.0 sends none.
+    #[serde(default)]
+    pub commit_index: u64,
+    /// How long the voters may take to sync their votes. Release 0.4.0 sends none.
+    #[serde(default)]
+    pub write_allowance: Duration,
 }
 
 /// Asks the leader to admit `id` as a learner, if the sender's `Member::join_index` is unchanged.
@@ -212,6 +218,9 @@ pub(crate) enum GroupMessage {
         is_handover: bool,
         last: LogPosition,
         commit: LogPosition,
+        /// In a handover, its [`Succession::write_allowance`].
+        #[serde(default)]
+        write_allowance: Duration,
     },
     VoteResponse {
         is_pre_vote: bool,

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_types::NodeName;
-use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::api::Output;
 use crate::applier::{Activity, Applier, CheckpointNeed};
@@ -83,10 +82,14 @@ impl Node {
             });
             context.needs_maintenance = true;
         }
-        while let Some((to_id, term, message)) = group.pop_message() {
+        while let Some((to_id, term, mut message)) = group.pop_message() {
+            if let GroupMessage::VoteRequest { is_handover: true, write_allowance, .. } = &mut message {
+                *write_allowance = election.get_handover_allowance();
+            }
             match message {
                 GroupMessage::AppendAccepted { .. }
-                | GroupMessage::VoteRequest { is_pre_vote: false, .. }
+                // A successor syncs its own vote while the voters sync theirs. See `voting::count_early_votes`.
+                | GroupMessage::VoteRequest { is_pre_vote: false, is_handover: false, .. }
                 | GroupMessage::VoteResponse { is_pre_vote: false, is_granted: true, .. } => {
                     writes.send_when_durable(context, group, to_id, term, message);
                 }
@@ -240,8 +243,8 @@ impl Node {
     }
 
     pub fn has_majority(&self) -> bool {
-        let (membership, timeout) = (self.group.get_membership(), Duration::from_millis(MAJORITY_TIMEOUT_MS));
-        self.freshness.get_majority_proof().is_some_and(|at| self.context.now < at + timeout)
+        let membership = self.group.get_membership();
+        self.freshness.get_proof_expiry().is_some_and(|expiry| self.context.now < expiry)
             || (self.group.is_leader()
                 && membership.is_sole_voter(self.context.sender.id)
                 && membership.is_formed())

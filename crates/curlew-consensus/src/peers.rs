@@ -15,8 +15,8 @@ use crate::config::Config;
 use crate::membership::{History, MAX_MEMBER_COUNT, Membership, RaftId};
 use crate::message::{BootId, Condition, Report, Sender};
 
-const SETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
-const UNSETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+pub(crate) const SETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const UNSETTLED_PROBE_INTERVAL: Duration = Duration::from_millis(40);
 /// How long a node listens before it creates a cluster. Members that are not in its `--peers` need up to
 /// 250 ms to dial it, and as long again to probe it.
 pub(crate) const DISCOVERY_DURATION: Duration = Duration::from_secs(1);
@@ -240,8 +240,7 @@ impl Peers {
     }
 
     /// Returns the peers to probe now.
-    pub fn poll_probes(&mut self, is_settled: bool) -> Vec<NodeName> {
-        let interval = if is_settled { SETTLED_PROBE_INTERVAL } else { UNSETTLED_PROBE_INTERVAL };
+    pub fn poll_probes(&mut self, interval: Duration) -> Vec<NodeName> {
         self.next_probe_at = self.next_probe_at.min(self.now + interval);
         if self.now < self.next_probe_at {
             return Vec::new();

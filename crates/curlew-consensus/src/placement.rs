@@ -12,6 +12,8 @@ use crate::message::{Estimate, Succession};
 pub(crate) const UNREACHABLE_DELAY: Duration = Duration::from_secs(2);
 /// How long another voter must be nearer to the clients, or have a higher priority, before it gets the leadership.
 const PREFERENCE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(3);
+/// How long a member must answer another voter and not the leader. A brief fault of a follower moves no leadership.
+const UNREACHABLE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(15);
 /// By how much two nodes' measurements of equal distances can differ for that long.
 const DISTANCE_ERROR: Duration = Duration::from_millis(5);
 /// How long a leader that an operator chose ignores the other voters' distances and priorities.
@@ -38,6 +40,8 @@ pub(crate) enum Cause {
     Slow,
     Distant,
     Priority,
+    /// The successor reaches a member that the leader does not.
+    UnreachableMember,
 }
 
 /// All times are `run_time`.
@@ -49,6 +53,8 @@ pub(crate) struct Placement {
     decay_starts_at: Duration,
     evidence: Evidence,
     preference_since: Option<Duration>,
+    /// Since when a candidate has reached more members than this leader.
+    unreachable_since: Option<Duration>,
     /// When an operator last chose this leader.
     manual_choice_at: Option<Duration>,
 }
@@ -114,8 +120,17 @@ impl Placement {
         self.preference_since = preferred.map(|_| self.preference_since.unwrap_or(run_time));
         let is_confirmed =
             self.preference_since.is_some_and(|since| run_time >= since + PREFERENCE_CONFIRMATION_PERIOD);
-        let choice =
-            best.filter(|_| is_slow).map(|best| (best, Cause::Slow)).or(preferred.filter(|_| is_confirmed));
+        let connected = find_better_connected(own, candidates);
+        self.unreachable_since = connected.map(|_| self.unreachable_since.unwrap_or(run_time));
+        let connected = connected.filter(|_| {
+            may_prefer
+                && self
+                    .unreachable_since
+                    .is_some_and(|since| run_time >= since + UNREACHABLE_CONFIRMATION_PERIOD)
+        });
+        let choice = (best.filter(|_| is_slow).map(|best| (best, Cause::Slow)))
+            .or(connected.map(|best| (best, Cause::UnreachableMember)))
+            .or(preferred.filter(|_| is_confirmed));
 
         let count = &mut self.succession.handover_count;
         *count = (*count).min(HANDOVER_WAITS.len() - 1);
@@ -148,6 +163,15 @@ fn choose_best<'a>(candidates: impl Iterator<Item = &'a Candidate> + Clone) -> O
         (!estimate.is_on_probation, estimate.priority, matched_index, Reverse(estimate.compute_call_delay()))
     };
     fast.max_by_key(get_rank).copied()
+}
+
+/// Returns the best candidate that reaches every member that the leader with the estimate `own` does, and another.
+fn find_better_connected(own: Estimate, candidates: &[Candidate]) -> Option<Candidate> {
+    let own_mask = own.reachable_mask?;
+    choose_best(candidates.iter().filter(|Candidate { estimate, .. }| {
+        !estimate.is_on_probation
+            && estimate.reachable_mask.is_some_and(|mask| mask != own_mask && mask & own_mask == own_mask)
+    }))
 }
 
 fn find_preferred(own: Estimate, candidates: &[Candidate]) -> Option<(Candidate, Cause)> {

@@ -4,19 +4,27 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use curlew_types::LogIndex;
+use curlew_types::limits::MAJORITY_TIMEOUT_MS;
 
 use crate::api::Output;
 use crate::context::Context;
 use crate::error::Refused;
 
 const MAX_PENDING_BARRIERS: usize = 1 << 20;
+/// The age on arrival from which a leader's proof is late.
+const MIN_LATE_PROOF_AGE: Duration = Duration::from_millis(MAJORITY_TIMEOUT_MS / 2);
+/// Two of the longest round trips. An older proof means that the leader's messages, and so its commits, are delayed.
+const MAX_LATE_PROOF_AGE: Duration = Duration::from_millis(MAJORITY_TIMEOUT_MS * 2);
 
-/// What a node has learned from leaders. Both values only grow.
+/// What a node has learned from leaders. The proof and the commit index only grow.
 #[derive(Default)]
 pub(crate) struct Freshness {
     /// A time at or after which a majority followed a leader.
     majority_proof_at: Option<Duration>,
     leader_commit_index: u64,
+    is_leader_proof_late: bool,
+    /// The term in which probes count as a proof, and until when. So a follower without heartbeats stops serving.
+    probe_window: (u64, Duration),
 }
 
 impl Freshness {
@@ -24,8 +32,30 @@ impl Freshness {
         self.majority_proof_at
     }
 
+    pub fn get_proof_expiry(&self) -> Option<Duration> {
+        Some(self.majority_proof_at? + Duration::from_millis(MAJORITY_TIMEOUT_MS))
+    }
+
     pub fn get_leader_commit_index(&self) -> u64 {
         self.leader_commit_index
+    }
+
+    pub fn is_leader_proof_late(&self) -> bool {
+        self.is_leader_proof_late
+    }
+
+    pub fn may_count_probes(&self, now: Duration, term: u64) -> bool {
+        term == self.probe_window.0 && now < self.probe_window.1
+    }
+
+    /// Notes the proof in a heartbeat of `term` that has just arrived.
+    pub fn record_leader_proof(&mut self, context: &Context, term: u64, proof_at: Duration) {
+        let (age, heartbeat) = (context.now - proof_at, context.config.timeouts.heartbeat);
+        self.record_progress(Some(proof_at), 0);
+        self.is_leader_proof_late = age >= MIN_LATE_PROOF_AGE;
+        if self.is_leader_proof_late && age < MAX_LATE_PROOF_AGE + heartbeat {
+            self.probe_window = (term, context.now + heartbeat * 2);
+        }
     }
 
     pub fn record_progress(&mut self, majority_proof_at: Option<Duration>, leader_commit_index: u64) {

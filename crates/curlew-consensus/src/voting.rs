@@ -67,6 +67,19 @@ pub(crate) fn get_campaign_deadline(node: &Node) -> Option<Duration> {
 }
 
 pub(crate) fn handle_vote_message(node: &mut Node, from: RaftId, term: u64, message: GroupMessage) {
+    match message {
+        GroupMessage::VoteResponse { is_pre_vote: false, is_granted: true, .. }
+            if term == node.group.get_term() && !node.writes.is_vote_durable(&node.group) =>
+        {
+            return node.election.hold_early_vote(from, term, message);
+        }
+        GroupMessage::VoteRequest { is_handover: true, write_allowance, .. }
+            if term >= node.group.get_term() =>
+        {
+            node.election.set_handover_allowance(term, write_allowance);
+        }
+        _ => {}
+    }
     let is_unsupported =
         matches!(message, GroupMessage::VoteRequest { last, .. } if !may_support_log(node, last));
     let (run_time, previous_vote) = (node.context.run_time, node.group.get_state().vote);
@@ -79,6 +92,14 @@ pub(crate) fn handle_vote_message(node: &mut Node, from: RaftId, term: u64, mess
         if node.group.get_state().vote != previous_vote {
             node.election.restart_timer(&mut node.context);
         }
+    }
+}
+
+/// Counts the votes that waited for this candidate's own to be durable. A node that led before that could crash, forget
+/// its vote, and elect a second leader of the term.
+pub(crate) fn count_early_votes(node: &mut Node) {
+    for (from, (term, message)) in node.election.take_early_votes() {
+        handle_vote_message(node, from, term, message);
     }
 }
 

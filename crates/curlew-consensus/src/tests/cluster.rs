@@ -255,6 +255,10 @@ impl Cluster {
         self.nodes[index].process.is_some() && self.get_status(index).not_ready_reason.is_none()
     }
 
+    pub fn has_unready_node(&self) -> bool {
+        (0..self.nodes.len()).any(|index| !self.is_ready(index))
+    }
+
     /// Returns the writable node of the highest term.
     pub fn find_leader(&self) -> Option<usize> {
         let terms =

@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use super::cluster::{Cluster, LinkFault, Route, milliseconds, seconds};
+use super::cluster::{Cluster, LinkFault, Route, get_name, milliseconds, seconds};
 use super::disk_faults::start_cluster;
 use super::placement::transfer_leadership;
-use crate::Consensus;
 use crate::message::GroupMessage;
+use crate::{AdminError, Consensus};
 
 #[test]
 fn successor_that_missed_the_request_to_campaign_is_asked_again() {
@@ -122,4 +122,100 @@ fn priority_moves_the_leadership_only_to_a_voter_that_reaches_the_replica() {
     assert!(!cluster.run_until(seconds(80), is_preferred_node_leading));
     cluster.heal();
     assert!(cluster.run_until(seconds(10), is_preferred_node_leading));
+}
+
+#[test]
+fn transfer_succeeds_and_nodes_stay_ready_when_syncs_take_500_ms() {
+    for (node_count, sync_ms) in [(5, 500), (3, 500), (5, 200), (3, 300), (5, 450)] {
+        for seed in 0..9 {
+            let mut cluster = Cluster::start(node_count, seed);
+            let leader = cluster.get_leader();
+            let (successor, term) = ((leader + 1) % node_count, cluster.get_status(leader).term);
+            // Unequal latencies vary which voter has the last entry first.
+            for (index, node) in cluster.nodes.iter_mut().enumerate() {
+                node.sync_latency = milliseconds(sync_ms - seed * index as u64);
+            }
+            let fast_indexes = match seed {
+                6 => vec![successor],
+                7 => vec![(successor + 1) % node_count],
+                8 => cluster.get_others(&[successor]),
+                _ => Vec::new(),
+            };
+            fast_indexes.into_iter().for_each(|index| cluster.nodes[index].sync_latency = milliseconds(1));
+            assert!(!cluster.run_load_until(milliseconds(5_000 + seed * 100), Cluster::has_unready_node));
+            let id = cluster.start_admin(leader, |consensus, now, id| {
+                consensus.transfer_leadership(now, id, get_name(successor))
+            });
+            let was_interrupted = cluster.run_load_until(seconds(12), Cluster::has_unready_node);
+            assert_eq!(
+                (cluster.wait_for_admin(id), was_interrupted, cluster.get_status(successor).term.0),
+                (Ok(()), false, term.0 + 1),
+                "node_count {node_count}, sync_ms {sync_ms}, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn nodes_stay_ready_when_a_stopping_leader_hands_over_on_slow_disks() {
+    let (mut cluster, [leader, ..]) = start_cluster::<5>();
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(400));
+    assert!(!cluster.run_load_until(seconds(5), Cluster::has_unready_node));
+    cluster.call(leader, Consensus::begin_shutdown);
+    assert!(!cluster.run_load_until(seconds(5), Cluster::has_unready_node));
+    assert_ne!(cluster.get_leader(), leader);
+}
+
+#[test]
+fn successor_does_not_lead_before_its_own_vote_is_durable() {
+    let (mut cluster, [leader, successor, voter]) = start_cluster();
+    let term = cluster.get_status(leader).term;
+    cluster.nodes[successor].sync_latency = milliseconds(80);
+    cluster.start_admin(leader, |consensus, now, id| {
+        consensus.transfer_leadership(now, id, get_name(successor))
+    });
+    cluster.wait_until("the successor campaigns", |cluster| cluster.get_status(successor).term > term);
+    assert!(!cluster.run_until(milliseconds(75), |cluster| cluster.get_status(successor).writable.is_some()));
+    assert!(cluster.get_status(voter).term > term);
+    assert!(cluster.run_until(milliseconds(10), |cluster| cluster.find_leader() == Some(successor)));
+}
+
+#[test]
+fn replica_that_reaches_every_follower_but_not_the_leader_serves() {
+    let (mut cluster, [leader, ..]) = start_cluster::<3>();
+    let replica = cluster.add_ready_replica();
+    cluster.blocked_links.extend([(leader, replica), (replica, leader)]);
+    cluster.run_for(seconds(20));
+    assert!(cluster.is_ready(replica));
+}
+
+#[test]
+fn leadership_leaves_a_failed_link_once_and_does_not_return_by_priority() {
+    let mut cluster = start_cluster_with_priority();
+    cluster.blocked_links.extend([(PREFERRED_NODE, 0), (0, PREFERRED_NODE)]);
+    assert_eq!(count_terms_under_load(&mut cluster, 1, seconds(14)), 0);
+    assert_eq!(count_terms_under_load(&mut cluster, 1, seconds(100)), 1);
+    assert!(!cluster.has_unready_node());
+}
+
+#[test]
+fn leadership_stays_if_no_voter_reaches_more_members() {
+    let (mut cluster, [leader, first, second, third, fourth]) = start_cluster::<5>();
+    cluster.kill(fourth);
+    for (from, to) in [(leader, first), (second, third)] {
+        cluster.blocked_links.extend([(from, to), (to, from)]);
+    }
+    assert_eq!(count_terms_under_load(&mut cluster, second, seconds(60)), 0);
+}
+
+#[test]
+fn transfer_through_a_removed_node_is_refused_so_that_another_node_gets_it() {
+    let (mut cluster, [leader, successor, _, removed]) = start_cluster::<4>();
+    let result =
+        cluster.run_admin(leader, |consensus, now, id| consensus.remove_member(now, id, get_name(removed)));
+    assert_eq!(result, Ok(()));
+    cluster.run_for(seconds(6));
+    let result = transfer_leadership(&mut cluster, removed, successor);
+    assert!(matches!(result, Err(AdminError::NoLeader(_))), "{result:?}");
+    assert_eq!(cluster.get_leader(), leader);
 }

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use curlew_protocol::link::Role;
 
-use super::cluster::{Cluster, Route, milliseconds, seconds};
+use super::cluster::{Cluster, LinkFault, Route, milliseconds, seconds};
 use super::disk_faults::start_cluster;
+use crate::Timeouts;
 use crate::message::GroupMessage;
 
 /// Proposes an entry every 100 ms for `second_count` seconds, and calls `check` after each.
@@ -72,15 +73,70 @@ fn check_minority_stops(cluster: &mut Cluster) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the proof of a majority lapses")]
 fn nodes_stay_ready_on_round_trips_just_below_a_second() {
     for round_trip_ms in [950, 996] {
-        run_load(&mut start_cluster_on_long_links(round_trip_ms), 10, |cluster| {
+        let mut cluster = start_cluster_on_long_links(round_trip_ms);
+        assert!(!cluster.run_load_until(seconds(10), Cluster::has_unready_node), "{round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn nodes_stay_ready_on_long_links_with_a_long_election_timeout() {
+    let mut cluster = Cluster::start(5, 1);
+    for index in 0..5 {
+        cluster.nodes[index].timeouts = Timeouts::with_election_timeout(milliseconds(500));
+        cluster.restart(index);
+        cluster.wait_until_converged();
+    }
+    cluster.latency = milliseconds(470)..milliseconds(471);
+    run_load(&mut cluster, 20, |_| {});
+    assert!(!cluster.run_load_until(seconds(10), Cluster::has_unready_node), "{}", cluster.describe());
+    check_minority_stops(&mut cluster);
+}
+
+#[test]
+fn follower_near_a_leader_that_is_far_from_a_majority_stays_ready() {
+    let (mut cluster, [leader, near, ..]) = start_cluster::<5>();
+    cluster.latency = milliseconds(50)..milliseconds(51);
+    for (from, to) in (0..25).map(|index| (index / 5, index % 5)) {
+        if ![(leader, near), (near, leader)].contains(&(from, to)) {
+            cluster.link_faults.insert((from, to), LinkFault::Delay(milliseconds(410)));
+        }
+    }
+    run_load(&mut cluster, 40, |_| {});
+    assert!([leader, near].contains(&cluster.get_leader()));
+    assert!(!cluster.run_load_until(seconds(10), Cluster::has_unready_node), "{}", cluster.describe());
+}
+
+#[test]
+fn nodes_stay_ready_when_the_round_trip_rises_to_660_ms() {
+    for (node_count, round_trip_ms) in [(5, 660), (3, 660), (5, 300), (5, 500), (3, 800), (5, 800)] {
+        for seed in 0..4 {
+            let mut cluster = Cluster::start(node_count, seed);
+            let term = cluster.get_status(0).term;
+            assert!(!cluster.run_load_until(milliseconds(2_000 + seed * 60), Cluster::has_unready_node));
+            cluster.latency = milliseconds(round_trip_ms / 2)..milliseconds(round_trip_ms / 2 + 1);
             assert!(
-                (0..5).all(|index| cluster.is_ready(index)),
-                "known issue: the proof of a majority lapses"
+                !cluster.run_load_until(seconds(20), Cluster::has_unready_node)
+                    && cluster.get_status(0).term == term,
+                "round_trip_ms {round_trip_ms}, seed {seed}, at {:?}:\n{}",
+                cluster.now,
+                cluster.describe()
             );
-        });
+        }
+    }
+}
+
+#[test]
+fn follower_that_reaches_a_majority_stops_within_a_second_of_the_last_heartbeat() {
+    for latency_ms in [1, 300] {
+        let (mut cluster, [leader, follower, _]) = start_cluster();
+        cluster.latency = milliseconds(latency_ms)..milliseconds(latency_ms + 1);
+        run_load(&mut cluster, 10, |_| {});
+        assert!(cluster.is_ready(follower) && cluster.get_leader() == leader);
+        cluster.blocked_links.insert((leader, follower));
+        cluster.run_for(seconds(1) + milliseconds(latency_ms));
+        assert!(!cluster.run_until(seconds(3), |cluster| cluster.get_status(follower).has_majority));
     }
 }
 

@@ -1,39 +1,8 @@
 //! The status of intact nodes while links or disks are slow or faulty.
 
-use crate::tests::cluster::{Cluster, LinkFault, get_name, milliseconds, seconds};
+use crate::tests::cluster::{Cluster, LinkFault, milliseconds, seconds};
 use crate::tests::disk_faults::start_cluster;
 use crate::tests::leaderless_catch_up::propose_behind_fault;
-
-fn has_unready_node(cluster: &Cluster) -> bool {
-    (0..cluster.nodes.len()).any(|index| !cluster.is_ready(index))
-}
-
-#[test]
-#[should_panic(expected = "known issue: a sudden round trip of 660 ms interrupts the service")]
-fn nodes_stay_ready_when_the_round_trip_rises_to_660_ms() {
-    let (mut cluster, _) = start_cluster::<5>();
-    assert!(!cluster.run_load_until(seconds(2), has_unready_node));
-    cluster.latency = milliseconds(330)..milliseconds(331);
-    let was_interrupted = cluster.run_load_until(seconds(20), has_unready_node);
-    assert!(!was_interrupted, "known issue: a sudden round trip of 660 ms interrupts the service");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a transfer fails or interrupts the service on slow disks")]
-fn transfer_succeeds_and_nodes_stay_ready_when_syncs_take_500_ms() {
-    let (mut cluster, [leader, successor, ..]) = start_cluster::<5>();
-    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(500));
-    assert!(!cluster.run_load_until(seconds(5), has_unready_node));
-    let id = cluster.start_admin(leader, |consensus, now, id| {
-        consensus.transfer_leadership(now, id, get_name(successor))
-    });
-    let was_interrupted = cluster.run_load_until(seconds(12), has_unready_node);
-    assert_eq!(
-        (cluster.wait_for_admin(id), was_interrupted),
-        (Ok(()), false),
-        "known issue: a transfer fails or interrupts the service on slow disks"
-    );
-}
 
 #[test]
 #[should_panic(expected = "known issue: a majority waits for an entry that cannot arrive")]
@@ -50,11 +19,31 @@ fn majority_elects_beside_a_restarted_voter_whose_last_entry_cannot_arrive() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a replica that only followers reach has no leader")]
-fn replica_that_reaches_every_follower_but_not_the_leader_serves() {
-    let (mut cluster, [leader, ..]) = start_cluster::<3>();
-    let replica = cluster.add_ready_replica();
-    cluster.blocked_links.extend([(leader, replica), (replica, leader)]);
-    cluster.run_for(seconds(20));
-    assert!(cluster.is_ready(replica), "known issue: a replica that only followers reach has no leader");
+#[should_panic(expected = "known issue: a sudden round trip of 960 ms interrupts the service")]
+fn nodes_stay_ready_when_the_round_trip_rises_to_960_ms() {
+    let (mut cluster, _) = start_cluster::<5>();
+    assert!(!cluster.run_load_until(seconds(2), Cluster::has_unready_node));
+    cluster.latency = milliseconds(480)..milliseconds(481);
+    let was_interrupted = cluster.run_load_until(seconds(20), Cluster::has_unready_node);
+    assert!(!was_interrupted, "known issue: a sudden round trip of 960 ms interrupts the service");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a failover on slow disks interrupts the service")]
+fn followers_stay_ready_when_the_leader_dies_and_syncs_take_500_ms() {
+    let (mut cluster, [leader, follower, ..]) = start_cluster::<5>();
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = milliseconds(500));
+    assert!(!cluster.run_load_until(seconds(5), Cluster::has_unready_node));
+    cluster.kill(leader);
+    let was_interrupted = cluster.run_load_until(seconds(12), |cluster| !cluster.is_ready(follower));
+    assert!(!was_interrupted, "known issue: a failover on slow disks interrupts the service");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a member that the leader cannot reach does not serve")]
+fn every_member_serves_while_each_voter_has_a_failed_link() {
+    let (mut cluster, [first, second, third, fourth]) = start_cluster::<4>();
+    cluster.blocked_links.extend([(first, second), (second, first), (third, fourth), (fourth, third)]);
+    cluster.run_for(seconds(30));
+    assert!(!cluster.has_unready_node(), "known issue: a member that the leader cannot reach does not serve");
 }
