@@ -36,12 +36,22 @@ A new token from a clock that is ahead, the command line's included, works only 
 `a_used_token_is_revoked_even_if_the_issuers_clock_is_ahead`. The last replaces `a_caller_revokes_its_own_token_even_if_the_issuers_clock_is_ahead`, which
 required tokens from 50 s and an hour ahead to be accepted, and so asserted the bug.
 
-## Delayed reports to the leader (open)
+## Delayed reports to the leader
 
 An independent model tester of [the floors](slow-clock-among-two-voters.md) delayed the packets from both followers to the leader by 150 ms, with correct clocks. A follower accepted a new token, the leader revoked its subject at once, and the token kept working. 0.4.0 does the same.
 A delay lowers a report, so the leader's cluster time is behind a follower's by the difference of their delays. The token must be issued, used and revoked within that difference. In those runs the leadership soon moved, which ended it.
 
-No fix was built. A floor does not help, because it cannot tell delayed reports from a fast rate of the node's own clocks. The likely fix extends a revocation by the leader's round trip to a majority. That bounds its lag, and no login that follows the commit is that early.
-It changes the documented rule "at or before `ctx.now`", and the simulator's model. `a_revocation_covers_a_used_token_while_the_reports_to_the_leader_are_delayed` is expected to fail.
+A floor does not help, because it cannot tell delayed reports from a fast rate of the node's own clocks. The leader now extends a revocation by its lag. It takes the difference between its own clock and its estimate,
+within the shortest and the longest round trip to a majority of the last 700 ms.
+
+| Option | Why not |
+|---|---|
+| The longest round trip alone | After one late heartbeat, the revocation would reach into the future, and refuse the next login. |
+| The leader's own clock alone | A fast one would refuse logins for as long as it is ahead, and a slow one would cover nothing. |
+| Correcting cluster time itself | A fast leader would run tasks early. |
+
+The record is the `RevokeThrough` that 0.4.0 already has. On links below 1 ms nothing changes. On longer ones, a token that is issued while the revocation commits may be refused. A leader whose clock is
+fast can refuse a login for up to its longest recent round trip. In its first 100 ms or so, a new leader has measured nothing.
+The tests are `a_revocation_covers_a_used_token_while_the_reports_to_the_leader_are_delayed` and `a_revocation_behind_delayed_reports_covers_a_used_token_whatever_the_leaders_clock`. Both also require that a later login works.
 
 The same tester stepped one node's clock by up to an hour in both directions, while nodes were killed, paused and restarted, once beside a node of 0.4.0. In four runs of 110 s, `ctx.now` was never ahead or over 1 s behind, and a cron task never ran twice in a second.

@@ -38,6 +38,19 @@ impl ClockOffset {
         self.0.saturating_add(now.as_millis() as i64).max(0) as u64
     }
 
+    /// Returns by how much delayed reports may have left this estimate of a leader behind the true time.
+    ///
+    /// That is at most a round trip to a majority, and no call is answered sooner than the shortest. More counts only if
+    /// the leader's own clock shows it, so that one late heartbeat does not put the result in the future.
+    pub(crate) fn estimate_lag_ms(
+        self,
+        now: Now,
+        (min_round_trip, max_round_trip): (Duration, Duration),
+    ) -> u64 {
+        let observed_lag_ms = now.wall_ms.saturating_sub(self.to_time_ms(now.monotonic));
+        observed_lag_ms.clamp(min_round_trip.as_millis() as u64, max_round_trip.as_millis() as u64)
+    }
+
     /// Returns the monotonic time at which the clock shows `time_ms`.
     pub(crate) fn to_monotonic(self, time_ms: u64) -> Duration {
         let time_ms = i64::try_from(time_ms).unwrap_or(i64::MAX);

@@ -374,6 +374,7 @@ impl Driver {
             is_removed: status.is_removed,
             not_ready_reason: status.not_ready_reason.clone(),
             loss_delay: self.consensus.compute_loss_delay(),
+            majority_round_trips: self.consensus.get_majority_round_trips(),
         }))));
         self.reported = Some((status, now));
     }
@@ -388,7 +389,7 @@ impl Driver {
 fn convert_admin_error(error: &AdminError) -> CallError {
     let code = match error {
         AdminError::Overloaded => SystemCode::Overloaded,
-        AdminError::NotAnswering(_) => SystemCode::Unavailable,
+        AdminError::NotAnswering(_) | AdminError::NoLeader(_) => SystemCode::Unavailable,
         AdminError::TimedOut(_) | AdminError::RecoveryInterrupted(_) => SystemCode::OutcomeUnknown,
         _ => SystemCode::FailedPrecondition,
     };

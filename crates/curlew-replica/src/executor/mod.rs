@@ -61,6 +61,8 @@ pub enum ExecutorInput {
     SetBatchInterval(Duration),
     /// The router's newest estimate of cluster time. It arrives periodically.
     SetClock(ClockOffset),
+    /// By how many milliseconds that estimate may be behind. It precedes each `SetClock`.
+    SetClockLag(u64),
     /// The size limit to commit. The router repeats it until it is applied.
     SetSizeLimit(SizeLimit),
     /// The memory that a new bundle's top level may use on the smallest member. It precedes each `SetClock`.
@@ -339,6 +341,7 @@ impl StateMachine for Executor {
                     self.marker_ids.push_back(marker_id);
                 }
             }
+            ExecutorInput::SetClockLag(lag_ms) => self.scheduler.clock_lag_ms = lag_ms,
             ExecutorInput::SetSizeLimit(limit) => self.size_limit = Some(limit),
             ExecutorInput::SetMaxTopLevelBytes(max_bytes) => {
                 self.scheduler.sequencer.runner.max_top_level_bytes = max_bytes

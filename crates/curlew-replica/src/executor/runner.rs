@@ -19,6 +19,8 @@ use crate::{Mutation, SharedInterpreter};
 #[derive(Clone, Copy)]
 pub(super) struct Inputs {
     pub time_ms: u64,
+    /// See [`Transaction::set_clock_lag`].
+    pub clock_lag_ms: u64,
     /// A second run keeps it. A new one would favour the random choices that cause no conflict.
     pub random_seed: [u8; 32],
     /// Whether it is a task that came due during a slow run which waited for its time. See `Profile::delayed_period_ms`.
@@ -73,7 +75,7 @@ impl Runner {
     pub fn run_call(
         &mut self,
         overlay: &mut Overlay,
-        Inputs { time_ms, random_seed, .. }: Inputs,
+        Inputs { time_ms, clock_lag_ms, random_seed, .. }: Inputs,
         call: &Mutation,
         time_limit: Option<Duration>,
     ) -> Result<Option<CallError>, Unrecorded> {
@@ -100,6 +102,7 @@ impl Runner {
         let (catalog, checked_arguments) = (overlay.share_catalog(), call.get_checked_arguments(overlay));
         let mut transaction = overlay.begin(time_ms);
         transaction.set_admin(call.auth.is_admin());
+        transaction.set_clock_lag(clock_lag_ms);
         let run_procedure = |interpreter: &mut Interpreter| {
             let context = CallContext { auth: &call.auth, random_seed };
             if &*call.name == IMPORT_PROCEDURE {
@@ -139,6 +142,7 @@ impl Runner {
             return Ok(Some(error));
         }
         let mut transaction = overlay.begin_delayed_task(inputs.time_ms, task, inputs.may_catch_up);
+        transaction.set_clock_lag(inputs.clock_lag_ms);
         let run_handler =
             |interpreter: &mut Interpreter| interpreter.run_task(&mut transaction, task, inputs.random_seed);
         let interpreter = &mut *self.interpreter.borrow_mut();

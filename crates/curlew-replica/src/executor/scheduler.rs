@@ -47,6 +47,7 @@ struct Run {
 
 pub(super) struct Scheduler {
     pub sequencer: Sequencer,
+    pub clock_lag_ms: u64,
     window: Window,
     random: ChaCha8Rng,
     last_run: Option<Run>,
@@ -60,6 +61,7 @@ impl Scheduler {
     pub fn new(runner: Runner, seed: [u8; 32]) -> Self {
         Self {
             sequencer: Sequencer::new(runner),
+            clock_lag_ms: 0,
             window: Window::default(),
             random: ChaCha8Rng::from_seed(seed),
             last_run: None,
@@ -232,7 +234,8 @@ impl Scheduler {
         let may_catch_up = entry
             .profile
             .is_some_and(|profile| profiles.get_profile(profile).may_catch_up(&entry.work, time_ms));
-        entry.inputs = Inputs { time_ms, random_seed: [0; 32], may_catch_up };
+        entry.inputs =
+            Inputs { time_ms, clock_lag_ms: self.clock_lag_ms, random_seed: [0; 32], may_catch_up };
         self.random.fill(&mut entry.inputs.random_seed);
     }
 

@@ -256,8 +256,10 @@ impl CallTable {
         if let Some(previous) = previous {
             self[previous].next = Some(id);
         }
-        let (inputs, state) =
-            (Inputs { time_ms: 0, random_seed: [0; 32], may_catch_up: false }, State::Scheduled);
+        let (inputs, state) = (
+            Inputs { time_ms: 0, clock_lag_ms: 0, random_seed: [0; 32], may_catch_up: false },
+            State::Scheduled,
+        );
         self.entries.insert(Entry {
             work,
             work_id,

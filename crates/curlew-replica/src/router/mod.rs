@@ -144,6 +144,7 @@ pub struct ConsensusView {
     pub(crate) is_removed: bool,
     pub(crate) not_ready_reason: Option<String>,
     pub(crate) loss_delay: Duration,
+    pub(crate) majority_round_trips: (Duration, Duration),
 }
 
 /// The state machine that serves the gateways' links. It starts before the disk is read.
@@ -213,6 +214,7 @@ impl Router {
             is_removed: false,
             not_ready_reason: Some("reading the data directory".to_owned()),
             loss_delay: Duration::ZERO,
+            majority_round_trips: Default::default(),
         });
         let queries = QueryQueue::new(config.query_worker_count);
         Self {
@@ -465,6 +467,8 @@ impl Router {
                 self.version.get_version_of_next_record(),
             );
             outbox.push(Output::Executor(ExecutorInput::SetUpgradingMember(member)));
+            let lag_ms = clock.estimate_lag_ms(now, self.consensus.majority_round_trips);
+            outbox.push(Output::Executor(ExecutorInput::SetClockLag(lag_ms)));
             outbox.push(Output::Executor(ExecutorInput::SetClock(clock)));
         }
         if self.consensus.role == Role::Leader

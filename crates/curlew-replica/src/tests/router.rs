@@ -63,6 +63,7 @@ pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
         is_removed: false,
         not_ready_reason: None,
         loss_delay: Duration::ZERO,
+        majority_round_trips: Default::default(),
     })
 }
 

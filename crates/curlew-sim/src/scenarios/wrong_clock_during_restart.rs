@@ -114,9 +114,20 @@ fn a_revocation_covers_a_used_token_while_one_of_two_voters_has_a_slow_clock() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a revocation misses a token that a follower has accepted")]
 fn a_revocation_covers_a_used_token_while_the_reports_to_the_leader_are_delayed() {
+    check_revocation_behind_delayed_reports(0, 1);
+}
+
+/// The delay ends at once here, so the revocation's call is faster than the round trip that it is extended by.
+#[test]
+fn a_revocation_behind_delayed_reports_covers_a_used_token_whatever_the_leaders_clock() {
+    check_revocation_behind_delayed_reports(-30_000, 10);
+    check_revocation_behind_delayed_reports(30_000, 90);
+}
+
+fn check_revocation_behind_delayed_reports(leader_clock_error_ms: i64, next_login_delay_ms: u64) {
     run_scenario(|world, [leader, follower, other]| {
+        world.servers[leader].clock_error_ms = leader_clock_error_ms;
         let distance =
             LongDistance { one_way_delay: ms(80), loss_probability: 0.0, retransmission_delay: ms(0) };
         let routes = [(follower, leader), (other, leader)];
@@ -137,11 +148,17 @@ fn a_revocation_covers_a_used_token_while_the_reports_to_the_leader_are_delayed(
         world.network.set_distance(&routes, None);
         let call = world.start_mutation(leader, Mutation::RevokeListeners);
         assert_eq!(world.wait_for_commit(call), None);
+        let next_token = TokenKey::new(&SECRET)
+            .mint("listener", &[], world.get_time_ms() + next_login_delay_ms, ms(3_600_000))
+            .unwrap();
         world.run_for(ms(1_000));
+        let next_client = world.add_scripted_client(follower, next_token);
+        world.run_for(ms(200));
+        assert!(is_welcome(&world.clients.scripted[next_client].frames[0]), "a later login is refused");
         let is_revocation = |frame: &ServerFrame| matches!(frame, ServerFrame::Closed { error } if &*error.code == "token_revoked");
         assert!(
             world.clients.scripted[client].frames.iter().any(is_revocation),
-            "known issue: a revocation misses a token that a follower has accepted"
+            "a revocation misses a token that a follower has accepted"
         );
     });
 }

@@ -37,6 +37,11 @@ impl Transaction<'_> {
         self.push_event(room, name)
     }
 
+    /// Sets by how much the call's time may be behind the gateways' clocks. A revocation covers that much more.
+    pub fn set_clock_lag(&mut self, clock_lag_ms: u64) {
+        self.clock_lag_ms = clock_lag_ms;
+    }
+
     /// Refuses the tokens of `subject` that were issued by now, or by the issue time of `caller`'s token if that
     /// is one of them. It counts as one event.
     pub fn revoke_subject(&mut self, subject: &str, caller: &Auth) -> Result<(), CallError> {
@@ -50,7 +55,8 @@ impl Transaction<'_> {
         overlay.store.track_time_read();
         let issue_time_ms =
             if caller.subject.as_deref() == Some(subject) { caller.get_issue_time_ms() } else { 0 };
-        let time_ms = issue_time_ms.clamp(self.time_ms, self.time_ms + MAX_REVOCATION_LEAD_MS);
+        let time_ms =
+            issue_time_ms.max(self.time_ms + self.clock_lag_ms).min(self.time_ms + MAX_REVOCATION_LEAD_MS);
         let growth_bytes = count_revocation_bytes(&overlay.store, subject);
         overlay.growth_bytes += growth_bytes;
         self.revocation_bytes += growth_bytes;

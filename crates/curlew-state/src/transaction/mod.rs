@@ -61,6 +61,8 @@ pub struct Transaction<'a> {
     environment: std::cell::OnceCell<Arc<Environment>>,
     /// The part of the overlay's growth that revocations cause.
     revocation_bytes: i64,
+    /// See [`Self::set_clock_lag`].
+    clock_lag_ms: u64,
 }
 
 /// Holds a catalog without writing to its count, which every thread that runs calls would contend for.
@@ -172,6 +174,7 @@ impl<'a> Transaction<'a> {
             needs_redaction: false.into(),
             environment: Default::default(),
             revocation_bytes: 0,
+            clock_lag_ms: 0,
         }
     }
 
