@@ -134,5 +134,9 @@ Seeds 36479, 42550, 64049, 68580 and 87206 were not replayed. For 68580, by read
 | Replies overtake results and events. | `let-replies-overtake-results`, `let-replies-overtake-events` | `replies_that_fill_a_connection_stop_neither_…`, new |
 
 Every seed now also replays its last epoch's log on a backup, and compares that with the live state. That cannot catch `install-partial-backfill`: the simulated application's dropped field is
-too small to change a backfill's pace. Files are damaged at three steps of a recovery and a readmission, and not at each of the nine at which nodes crash.
+too small to change a backfill's pace.
+
+Files had been damaged only before each command. Two new scenarios damage each kind, or fail its reads, at each of the nine steps, while the node runs. They found no bug of the product.
+They did reach the error that the tester of seed 76995 had predicted: the check of a readmission's report failed on damage to a file that was already linked. Only such damage is now exempt.
+
 The simulator runs neither the archive's files, nor the bundler, logins, secrets or a node's memory limit, so their fixes have only their own tests.

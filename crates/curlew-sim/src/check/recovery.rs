@@ -72,6 +72,8 @@ struct NodeRecord {
     known_members: Vec<HostId>,
     /// The end of each set of files that it must keep.
     kept_ends: Vec<Cursor>,
+    /// When it last began to keep its files.
+    keep_requested_at: Option<Duration>,
 }
 
 fn is_participating(status: &Status) -> bool {
@@ -111,14 +113,22 @@ impl World {
         let request =
             self.checker.recovery.commands.end_command(index, self.now, refusal.is_some(), result.is_ok());
         if let (AdminRequest::ReadmitMember { name }, Ok(body)) = (request, result) {
-            let disk = &self.servers[parse_host(name)].disk;
+            let host = parse_host(name);
             let report: ReadmitReport = serde_json::from_str(body).expect("the response is a report");
-            self.checker.check_readmit_report(disk, &report);
+            // A kept file is a link, so it shares later damage. The node must repair earlier damage from its memory.
+            let kept_at = self.get_node_record(host).keep_requested_at;
+            if kept_at.is_none_or(|time| !self.faults.is_damaged_after(host, time)) {
+                self.checker.check_readmit_report(&self.servers[host].disk, &report);
+            }
             self.checker.coverage.record(Path::NodeReadmitted);
             self.checker
                 .coverage
                 .record_if(report.missing_record_count > Some(0), Path::MissingRecordsReported);
         }
+    }
+
+    pub fn record_keep_request(&mut self, host: HostId) {
+        self.get_node_record(host).keep_requested_at = Some(self.now);
     }
 
     /// Forgets what a wipe or a rollback has taken from `host`, which has just read its disk.

@@ -89,6 +89,10 @@ impl FaultState {
         self.damaged_since.insert(host, now);
     }
 
+    pub fn is_damaged_after(&self, host: HostId, time: Duration) -> bool {
+        self.damaged_since.get(&host).is_some_and(|damaged_at| *damaged_at > time)
+    }
+
     pub fn is_damaged(&self, host: HostId) -> bool {
         self.damaged_since.contains_key(&host)
     }

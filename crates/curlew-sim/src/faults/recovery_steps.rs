@@ -11,7 +11,7 @@ use crate::coverage::Path;
 use crate::host::{Exit, ThreadKind};
 use crate::network::list_routes_between;
 use crate::random::Draw;
-use crate::world::{HostId, World, trace};
+use crate::world::{Action, HostId, World, trace};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryStep {
@@ -92,6 +92,8 @@ pub(crate) struct StepFaults {
     /// The chance that the network delivers a request for a step seconds late.
     delay_probability: f64,
     armed_until: Duration,
+    /// What a scenario does when a node first reaches a step.
+    scripted_action: Option<(RecoveryStep, Action)>,
 }
 
 impl World {
@@ -103,7 +105,16 @@ impl World {
                 .collect(),
             delay_probability: self.random.draw_item(&[0.0, 0.0, 0.3, 0.8]),
             armed_until: self.now + duration,
+            scripted_action: None,
         };
+    }
+
+    /// Runs `action` as soon as any node has reached `step`.
+    #[cfg(test)]
+    pub fn schedule_at_step(&mut self, step: RecoveryStep, action: impl FnOnce(&mut Self) + 'static) {
+        let scripted_action = Some((step, Box::new(action) as Action));
+        self.faults.steps =
+            StepFaults { armed_until: Duration::MAX, scripted_action, ..StepFaults::default() };
     }
 
     pub fn disarm_step_faults(&mut self) {
@@ -140,6 +151,10 @@ impl World {
 
     /// Notes that `host` is at `step`. A fault that waits for the step strikes one of the nodes that get there.
     pub fn reach_recovery_step(&mut self, host: HostId, step: RecoveryStep) {
+        if let Some((_, action)) = self.faults.steps.scripted_action.take_if(|(awaited, _)| *awaited == step)
+        {
+            self.schedule_action(self.now, action);
+        }
         let StepFaults { armed_steps, armed_until, .. } = &mut self.faults.steps;
         let Some(index) = armed_steps.iter().position(|(armed, _)| *armed == step) else { return };
         let is_repeated = matches!(step, RecoveryStep::Sealed | RecoveryStep::Joined);

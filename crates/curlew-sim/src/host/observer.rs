@@ -133,6 +133,7 @@ impl World {
                 self.fire_crash_trigger(host, Fault::CrashInInstall)
             }
             Output::Checkpointer(CheckpointerInput::KeepFiles(_)) => {
+                self.record_keep_request(host);
                 self.reach_recovery_step(host, RecoveryStep::KeepingFiles)
             }
             _ => {}

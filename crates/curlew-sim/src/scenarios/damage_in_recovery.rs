@@ -1,7 +1,9 @@
 //! One file of the only node with some acknowledged writes is damaged or unreadable, at a step of a recovery or a
 //! readmission. Every record that is still intact there must stay readable, in the cluster or in kept files.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use curlew_protocol::admin::AdminRequest;
 use curlew_replica::SalvagedRecords;
@@ -14,8 +16,9 @@ use super::unreadable_files::compact_logs;
 use super::{CLIENT, accept_job, ms, run_from_empty};
 use crate::application::USER_ROLE;
 use crate::check::{HeldRecords, copy_files, list_kept_cursors, list_kept_prefixes, load_end_cursor};
+use crate::faults::RecoveryStep;
 use crate::host::Exit;
-use crate::world::{HostId, World};
+use crate::world::{Action, HostId, World};
 
 const HOLDER: HostId = 0;
 const WIPED: HostId = 1;
@@ -32,6 +35,9 @@ enum FileFault {
     /// Every file of the kind.
     Unreadable,
 }
+
+const FILE_FAULTS: [FileFault; 4] =
+    [FileFault::FlippedBit, FileFault::Truncated, FileFault::Deleted, FileFault::Unreadable];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -187,7 +193,7 @@ fn check_fault_at_step(step: Step, fault: FileFault, prefix: &'static str) {
 }
 
 fn check_every_fault(step: Step) {
-    for fault in [FileFault::FlippedBit, FileFault::Truncated, FileFault::Deleted, FileFault::Unreadable] {
+    for fault in FILE_FAULTS {
         FILE_PREFIXES.into_iter().for_each(|prefix| check_fault_at_step(step, fault, prefix));
     }
 }
@@ -225,5 +231,84 @@ fn a_sealed_node_whose_segments_are_all_deleted_keeps_the_log_in_its_memory() {
         world.start_process(WIPED);
         world.wait_until("every member is ready", |world| world.are_members_ready());
         assert!(list_kept_cursors(&disk).iter().any(|kept| Some(kept.position.seq.0) == last_record));
+    });
+}
+
+/// Runs `script` for each of `steps` and each fault, while the seeds take turns over the kinds of file. The script gets a
+/// function that injects the fault. Read errors last for half a second.
+fn run_with_each_fault(steps: &[RecoveryStep], script: fn(&mut World, RecoveryStep, Action)) {
+    for (&step, fault) in steps.iter().flat_map(|step| FILE_FAULTS.map(|fault| (step, fault))) {
+        let run_count = Cell::new(0);
+        run_from_empty(3, move |world| {
+            let prefix = FILE_PREFIXES[run_count.replace(run_count.get() + 1) % FILE_PREFIXES.len()];
+            println!("{fault:?} of {prefix:?} at {step:?}");
+            let inject = move |world: &mut World| {
+                inject_fault(world, fault, prefix);
+                world.undo_after(ms(500), |world| world.servers[HOLDER].disk.set_unreadable("", false));
+            };
+            script(world, step, Box::new(inject));
+        });
+    }
+}
+
+#[test]
+fn a_recovery_keeps_every_record_of_a_source_whose_files_are_damaged_at_any_step() {
+    use RecoveryStep::*;
+    let steps = [SealRequested, Sealed, StartRequested, EpochStarted, Joined, VotersChanged];
+    run_with_each_fault(&steps, |world, step, inject| {
+        let (shared, is_injected) = (commit_unshared_writes(world), Rc::new(Cell::new(false)));
+        world.copy_disk(BEHIND);
+        [HOLDER, BEHIND].into_iter().for_each(|host| world.start_process(host));
+        let injection_flag = Rc::clone(&is_injected);
+        world.schedule_at_step(step, move |world| {
+            inject(world);
+            injection_flag.set(true);
+        });
+        assert!(!recover_with_holder(world));
+        world.start_process(WIPED);
+        world.wait_until("every member is ready", |world| world.are_members_ready());
+        let epoch = world.get_observations(BEHIND).last_committed.epoch;
+        let (record_count, kept_count) = world.checker.count_shared_records(shared.epoch, epoch);
+        assert!(is_injected.get() && epoch != shared.epoch);
+        assert_eq!(kept_count, record_count);
+    });
+}
+
+#[test]
+fn a_readmission_keeps_every_intact_record_of_files_that_are_damaged_at_any_step() {
+    use RecoveryStep::*;
+    let steps = [ReadmitRequested, KeepingFiles, InstallingCheckpoint, Joined, VotersChanged];
+    run_with_each_fault(&steps, |world, step, inject| {
+        let (shared, disk) = (commit_unshared_writes(world), world.servers[HOLDER].disk.clone());
+        let list_kept_records = |disk: &MemoryDisk| {
+            BTreeSet::from_iter(
+                list_kept_prefixes(disk).iter().flat_map(|prefix| list_intact_records(disk, prefix)),
+            )
+        };
+        world.start_process(BEHIND);
+        recover_on(world, BEHIND);
+        world.start_process(HOLDER);
+        wait_until_sealed(world, HOLDER);
+        let intact_records = Rc::new(Cell::new(None));
+        let injection_result = Rc::clone(&intact_records);
+        world.schedule_at_step(step, move |world| {
+            inject(world);
+            let disk = world.servers[HOLDER].disk.clone();
+            injection_result.set(Some(if matches!(step, ReadmitRequested | KeepingFiles) {
+                list_intact_records(&disk, "")
+            } else {
+                // A kept file is a link, so it shares this damage.
+                world.faults.record_damage(HOLDER, world.now);
+                assert!(!list_kept_prefixes(&disk).is_empty(), "no files are kept");
+                list_kept_records(&disk)
+            }));
+        });
+        readmit_holder(world);
+        world.start_process(WIPED);
+        world.wait_until("every member is ready", |world| world.are_members_ready());
+        let expected =
+            intact_records.take().expect("the step is reached").split_off(&shared.position.seq.next().0);
+        let readable = list_kept_records(&disk);
+        assert!(readable.is_superset(&expected), "{expected:?} were intact, and only {readable:?} remain");
     });
 }
