@@ -22,3 +22,11 @@ The two attempts ran once each, with the debug profile, on 32 cores at a load av
 
 The original runs shared their machines with test suites, and a leader that is silent for 100 ms is replaced. That would explain the elections, but their logs were not kept.
 Nodes now log each election's cause with their longest stalls.
+
+## Later leads
+
+| Lead | Result |
+|---|---|
+| `recover` is wrongly refused if a damaged log ends with an older empty entry | Not reproduced, with a damaged frame or a damaged checkpoint (`recovery_ignores_empty_entries_at_the_end_of_an_unusable_log`). Only a log without any data reports an entry that may be empty: its base. Its damaged checkpoint may then hold records, so the refusal stands, and `--skip-damaged` ends it. That case was read, and not run. |
+| A lost member that can read nothing rejoins by itself | True, and no fault. It equals a member with an empty disk, takes a new id, and keeps its files for good (`lost_member_that_can_read_nothing_keeps_its_files_for_good`). |
+| A gateway forgets its epoch after a new `--listen`, or beside a damaged file | Both were real, and are [fixed](gateway-serves-retired-epoch.md#two-more-ways-to-forget). |

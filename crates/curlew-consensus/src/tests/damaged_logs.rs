@@ -95,6 +95,36 @@ fn recovery_names_a_member_whose_unusable_log_is_newer() {
 }
 
 #[test]
+fn recovery_ignores_empty_entries_at_the_end_of_an_unusable_log() {
+    for is_checkpoint_damaged in [false, true] {
+        let (mut cluster, [lost, holder, behind]) = start_cluster();
+        cluster.commit(300);
+        compact_everywhere(&mut cluster);
+        cluster.commit(3);
+        cluster.run_for(seconds(1));
+        let last_seq = cluster.get_process(lost).state.last_seq;
+        // Each new term adds an empty entry. `holder` has the first, and `behind` also the second.
+        for stopped in [&[][..], &[holder]] {
+            cluster.get_running().into_iter().for_each(|index| cluster.kill(index));
+            cluster.get_others(stopped).into_iter().for_each(|index| cluster.restart(index));
+            cluster.wait_until("a new leader serves", |cluster| cluster.is_ready(behind));
+            cluster.run_for(seconds(1));
+        }
+        [lost, behind].into_iter().for_each(|index| cluster.kill(index));
+        if is_checkpoint_damaged {
+            cluster.nodes[holder].checkpoint = Checkpoint::Damaged;
+        } else {
+            corrupt_proposal(&cluster, holder, last_seq - 1);
+        }
+        [holder, behind].into_iter().for_each(|index| cluster.restart(index));
+        cluster.accepts_data_loss = true;
+        assert_eq!(run_recovery(&mut cluster, behind, &[lost]), Ok(()));
+        cluster.wait_until_converged();
+        assert_eq!(cluster.get_process(holder).state.last_seq, last_seq);
+    }
+}
+
+#[test]
 fn log_beside_a_damaged_checkpoint_continues_a_copy_of_a_peers_checkpoint() {
     let (mut cluster, [lost, holder, behind]) = start_cluster();
     cluster.commit(300);
