@@ -79,7 +79,13 @@ The first condition above was too narrow. What it needs is that the node's log h
 - A quarantine ends only with a quorum. The voter that returns alone, or after the other has given up, would have waited until the majority compacted the shared entry, and then have
   sealed it. It now gives the epoch up after one quarantine, without a quorum.
 
+The first version also counted a voter whose log ends in a joint configuration with a third. Every quorum of that one includes it, but the next configuration commits without it.
+Rereading the change found that, and `voter_whose_log_ends_in_the_admission_of_a_third_does_not_give_up_its_recovery` shows it.
+
 `majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns` covers both orders, three delays, and a later compaction.
+
+The simulator's seed 1110 then made no progress. Its operator runs the commands that a status names, and this node's status named none: it only said to empty the directory. A readmission
+works there too, and needs no access to the machine, so the status now names both.
 
 With three voters no single node can know. It has the same disk whether the recovery is unused, or the other two have acknowledged writes without it. In the second case the lost members must
 stop at their first contact with it, and they get the same report in both. `majority_keeps_serving_when_a_node_of_an_unused_recovery_of_three_returns` is expected to fail.

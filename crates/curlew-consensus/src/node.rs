@@ -270,6 +270,8 @@ impl Node {
         };
         is_inactive
             && logged.is_formed()
+            // The configuration after a joint one may commit without this node.
+            && !logged.is_joint()
             && !logged.has_quorum(|id, _| id != self.context.sender.id)
             && logged.forks.last().is_some_and(lacks_records)
     }

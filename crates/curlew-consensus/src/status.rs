@@ -160,9 +160,10 @@ fn explain_seal(node: &Node, seal: &Seal) -> String {
     let parent = logged.forks.last().map(|fork| fork.history);
     match find_serving_membership(node) {
         Some(serving) if node.has_unused_epoch() && parent == Some(serving.history) => {
-            "sealed, because its recovery has no write, and the members that it left out have served on with all its data; \
-             empty its data directory, and start it again"
-                .to_owned()
+            format!(
+                "sealed, because its recovery has no write, and the members that it left out have served on with all its \
+                 data; empty its data directory and start it again, or run `curlew member readmit {name}`"
+            )
         }
         Some(serving) if serving.members.contains_key(name) => reason,
         Some(_) => format!("{reason} after `curlew member add`, since the cluster no longer lists it"),

@@ -1,5 +1,7 @@
 //! The node of a recovery is stopped, and later returns to the majority that the recovery left out.
 
+use curlew_protocol::link::Role;
+
 use super::cluster::{Cluster, milliseconds, seconds};
 use super::disk_faults::{compact_everywhere, get_reason, start_cluster, wipe};
 use super::operator::{
@@ -162,6 +164,32 @@ fn both_sides_stop_when_a_recovery_of_two_nodes_with_a_write_returns() {
     assert!(
         !cluster.run_until(seconds(10), |cluster| abandoned.iter().any(|&index| cluster.is_ready(index)))
     );
+    wait_until_sealed(&mut cluster, &majority);
+}
+
+/// The other two can complete that change, and write, without the returning node.
+#[test]
+fn voter_whose_log_ends_in_the_admission_of_a_third_does_not_give_up_its_recovery() {
+    let (mut cluster, [majority @ .., first, second, third]) = start_cluster::<7>();
+    cluster.isolate(&[first, second]);
+    cluster.kill(third);
+    recover_on(&mut cluster, first);
+    cluster.wait_until("both vote", |cluster| cluster.is_ready(second));
+    let is_first_leading = cluster.get_status(first).role == Role::Leader;
+    let (leader, follower) = if is_first_leading { (first, second) } else { (second, first) };
+    cluster.nodes[leader].sync_latency = milliseconds(20);
+    cluster.heal();
+    cluster.isolate(&[first, second, third]);
+    wipe(&mut cluster, third);
+    let is_joint = |cluster: &Cluster| {
+        cluster.get_process(follower).consensus.get_node().group.get_log_end_membership().is_joint()
+    };
+    cluster.wait_until("the follower holds the joint configuration", is_joint);
+    cluster.run_for(milliseconds(12));
+    [first, second].into_iter().for_each(|index| cluster.kill(index));
+    abandon_recovery(&mut cluster, third, &majority);
+    cluster.restart(follower);
+    assert!(is_joint(&cluster));
     wait_until_sealed(&mut cluster, &majority);
 }
 
