@@ -82,8 +82,8 @@ struct Subject {
     system_failure_count: u32,
     /// Whether its last check found it [`SubjectState::Undetermined`].
     is_undetermined: bool,
-    /// Whether its last connection has ended without a commit of `onOnline`.
-    has_skipped_online: bool,
+    /// Whether a check has found it offline, and no callback has committed since. Otherwise it may be owed an `onOffline`.
+    was_offline: bool,
 }
 
 impl Subject {
@@ -93,7 +93,7 @@ impl Subject {
         match change.is_online {
             true => has_left.then_some(SetPresenceArguments::MarkUndetermined(change)),
             // It may fail only for lack of the effects of `onOnline`.
-            false if has_left && self.has_skipped_online => Some(SetPresenceArguments::Change(change)),
+            false if has_left && self.was_offline => Some(SetPresenceArguments::Change(change)),
             false => (!self.is_undetermined).then_some(SetPresenceArguments::MarkUndetermined(change)),
         }
     }
@@ -187,6 +187,7 @@ impl PresenceTracker {
                     offline_at,
                     check_at: Some(now),
                     has_gone_online: false,
+                    was_offline: false,
                     ..subject
                 };
             }
@@ -424,6 +425,9 @@ impl PresenceTracker {
         let min_offline_at =
             if subject.has_gone_online { Duration::ZERO } else { self.requested_at + RECONNECTION_GRACE };
         subject.is_undetermined = state == SubjectState::Undetermined;
+        if !subject.is_undetermined {
+            subject.was_offline = state == SubjectState::Offline;
+        }
         subject.has_connected &= is_declared && state != SubjectState::Online;
         let (is_online, offline_at) = (
             subject.link_count > 0 || subject.has_connected,
@@ -476,12 +480,12 @@ impl PresenceTracker {
         let delay = match reply {
             Ok(_) if is_mark => {
                 if change.is_online {
-                    (subject.has_connected, subject.has_skipped_online) = (subject.link_count > 0, true);
+                    subject.has_connected = subject.link_count > 0;
                 }
                 Duration::ZERO
             }
             Ok(_) => {
-                (subject.system_failure_count, subject.has_skipped_online) = (0, false);
+                (subject.system_failure_count, subject.was_offline) = (0, false);
                 subject.has_gone_online = change.is_online;
                 self.failure_counts.remove(&key);
                 Duration::ZERO

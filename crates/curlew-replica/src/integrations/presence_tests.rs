@@ -336,6 +336,29 @@ fn a_subject_whose_online_callback_was_skipped_gets_it_when_it_returns() {
 }
 
 #[test]
+fn no_failure_skips_the_offline_callback_of_a_committed_online_callback() {
+    let events: [(fn(&mut Fixture), &str); 3] = [
+        (|_| {}, "drivers.onOffline"),
+        (Fixture::replace_leader, "drivers.onOffline"),
+        (|fixture| fixture.deploy_presences(&[COURIERS]), "couriers.onOffline"),
+    ];
+    for (run_event, expected) in events {
+        let mut fixture = Fixture::with_online_subject();
+        fixture.fail_callbacks("");
+        fixture.disconnect_subject(1, "ann");
+        fixture.run_tracker(60);
+        run_event(&mut fixture);
+        for _ in 0..2 {
+            fixture.connect_subject(1, "ann");
+            fixture.disconnect_subject(1, "ann");
+            assert_eq!(fixture.run_tracker(200), NO_CALLS);
+        }
+        fixture.failure = None;
+        assert_eq!(fixture.run_tracker(120), [expected]);
+    }
+}
+
+#[test]
 fn the_failures_of_one_callback_do_not_delay_the_retries_of_the_other() {
     let mut fixture = Fixture::with_online_subject();
     fixture.fail_callbacks("");
