@@ -13,7 +13,7 @@ use bytes::Bytes;
 use curlew_types::http::{AttemptOutcome, HttpResponse, OutboundRequest, count_header_bytes, find_header};
 use curlew_types::limits::{MAX_HTTP_BODY_BYTES, MAX_HTTP_HEAD_BYTES};
 use http_body_util::{BodyExt, Full};
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use hyper::{Request, Response};
 use hyper_rustls::HttpsConnectorBuilder;
 use hyper_util::client::legacy::Client;
@@ -32,7 +32,7 @@ use crate::http2::{Http2Pool, StreamError};
 use crate::limits::{IDLE_CONNECTION_TIMEOUT, MAX_BUFFER_BYTES};
 use crate::permits::{Permit, PermitPool};
 use crate::resolver::{GuardedResolver, ResolveError};
-use crate::socket::Socket;
+use crate::socket::{Http1Socket, Socket};
 
 /// A response's body grows past this size only with a permit for its bytes.
 const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
@@ -80,7 +80,7 @@ struct Sender {
 }
 
 enum Http1Result {
-    Answered(Response<Incoming>),
+    Answered(HttpResponse),
     /// The origin chose HTTP/2 on this new connection, and nothing was sent.
     Declined(Box<TokioIo<Socket>>),
 }
@@ -189,10 +189,8 @@ impl Sender {
             let reserve_stream = || (send_count <= 2).then(|| self.http2.reserve_stream(&origin)).flatten();
             let stream = match reserve_stream() {
                 Some(stream) => stream,
-                None => match self.send_over_http1(&request, timer).await? {
-                    Http1Result::Answered(response) => {
-                        return self.read_response(response, &origin, timer).await;
-                    }
+                None => match self.send_over_http1(&request, &origin, timer).await? {
+                    Http1Result::Answered(response) => return Ok(response),
                     // Another attempt may have added a connection meanwhile.
                     Http1Result::Declined(socket) => match reserve_stream() {
                         Some(stream) => stream,
@@ -222,12 +220,35 @@ impl Sender {
     async fn send_over_http1(
         &self,
         request: &Request<Bytes>,
+        origin: &str,
         timer: &mut AttemptTimer<'_>,
+    ) -> Result<Http1Result, AttemptOutcome> {
+        let mut socket = None;
+        let result = self.run_http1_exchange(request, origin, timer, &mut socket).await;
+        if let (Err(AttemptOutcome::Unanswered(_)), Some(socket)) = (&result, socket) {
+            socket.discard_request();
+        }
+        result
+    }
+
+    /// Stores the connection's `socket`, so that it stays open until the caller has the result.
+    async fn run_http1_exchange(
+        &self,
+        request: &Request<Bytes>,
+        origin: &str,
+        timer: &mut AttemptTimer<'_>,
+        socket: &mut Option<Http1Socket>,
     ) -> Result<Http1Result, AttemptOutcome> {
         let mut request = request.clone().map(Full::new);
         let connection = capture_connection(&mut request);
         let is_sent = || connection.connection_metadata().is_some();
-        let mut response = self.http1.request(request);
+        let mut pending_response = self.http1.request(request);
+        // The client takes another connection if the first has closed before the request's first byte.
+        let mut response = poll_fn(|context| {
+            let poll = Pin::new(&mut pending_response).poll(context);
+            *socket = connection.connection_metadata().as_ref().and_then(Http1Socket::find_socket);
+            poll
+        });
         // The client takes a connection and passes the request to it in one poll.
         let connecting = poll_fn(|context| match Pin::new(&mut response).poll(context) {
             Poll::Pending if !is_sent() => Poll::Pending,
@@ -240,7 +261,9 @@ impl Sender {
             Poll::Pending => timer.run_timed_step(response, is_sent).await?,
         };
         let error = match result {
-            Ok(response) => return Ok(Http1Result::Answered(response)),
+            Ok(response) => {
+                return self.read_response(response, origin, timer).await.map(Http1Result::Answered);
+            }
             Err(error) => error,
         };
         let cause = find_root_cause(&error);

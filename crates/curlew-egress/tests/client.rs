@@ -267,19 +267,19 @@ fn a_cancellation_reports_which_requests_may_have_arrived_and_closes_their_conne
     _ = wait_for_close(&mut stream);
 }
 
-/// Returns the bytes that an origin reads after an attempt with the largest body has ended, with `response` or else with
-/// its timeout, and the client has closed the connection.
-fn count_bytes_after_attempt(response: Option<&[u8]>) -> usize {
+/// Returns the bytes that an origin reads after an attempt with the largest body has ended, and the client has closed the
+/// connection. The origin has sent `response` before that.
+fn count_bytes_after_attempt(response: &[u8], is_complete: bool) -> usize {
     let (listener, client) = (TcpListener::bind("127.0.0.1:0").unwrap(), start_client(&["127.0.0.1"]));
     let (url, body) = (format!("http://{}", listener.local_addr().unwrap()), vec![0; MAX_HTTP_BODY_BYTES]);
     let (request, (sender, outcomes)) =
         (OutboundRequest { method: "POST".into(), url, headers: Vec::new(), body: body.into() }, channel());
-    let timeout = if response.is_some() { LONG_TIMEOUT } else { SHORT_TIMEOUT };
+    let timeout = if is_complete { LONG_TIMEOUT } else { SHORT_TIMEOUT };
     client.send_request(request, timeout, move |outcome| _ = sender.send(outcome));
     let (mut stream, _) = listener.accept().unwrap();
     stream.peek(&mut [0]).unwrap();
-    stream.write_all(response.unwrap_or_default()).unwrap();
-    assert_eq!(matches!(outcomes.recv().unwrap(), AttemptOutcome::Answered(_)), response.is_some());
+    stream.write_all(response).unwrap();
+    assert_eq!(matches!(outcomes.recv().unwrap(), AttemptOutcome::Answered(_)), is_complete);
     // The origin cannot observe the close without reading. An idle connection closes within 8 s.
     std::thread::sleep(2 * SHORT_TIMEOUT);
     let mut bytes = Vec::new();
@@ -289,11 +289,21 @@ fn count_bytes_after_attempt(response: Option<&[u8]>) -> usize {
 
 #[test]
 fn an_origin_gets_the_rest_of_a_body_only_if_it_has_answered() {
-    let responses: [Option<&[u8]>; 3] = [
-        Some(b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"),
-        Some(b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\n\r\n"),
-        None,
+    let cases: [(&[u8], bool); 8] = [
+        (b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\nconnection: close\r\n\r\n", true),
+        (b"HTTP/1.1 202 Accepted\r\ncontent-length: 0\r\n\r\n", true),
+        (b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 202 Accepted\r\ncontent-length: 0\r\n\r\n", true),
+        (b"", false),
+        (b"HTTP/1.1 100 Continue\r\n\r\n", false),
+        (b"HTTP/1.1 103 Early Hints\r\nlink: </a>\r\n\r\nHTTP/1.1 2", false),
+        (b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\nshort", false),
+        (b"HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\nx\r\n", false),
     ];
-    let threads = responses.map(|response| std::thread::spawn(move || count_bytes_after_attempt(response)));
-    assert_eq!(threads.map(|thread| thread.join().unwrap() > MAX_HTTP_BODY_BYTES), [true, true, false]);
+    let threads = cases.map(|(response, is_complete)| {
+        std::thread::spawn(move || count_bytes_after_attempt(response, is_complete))
+    });
+    assert_eq!(
+        threads.map(|thread| thread.join().unwrap() > MAX_HTTP_BODY_BYTES),
+        cases.map(|(_, is_complete)| is_complete)
+    );
 }
