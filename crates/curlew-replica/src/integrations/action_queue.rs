@@ -16,6 +16,10 @@ use curlew_types::{ActionLimits, TaskId};
 const MAX_UNBUILT_ATTEMPTS: usize = 256;
 /// The size of the requests in flight, of which each origin gets a share.
 const MAX_REQUEST_BYTES: usize = 64 << 20;
+/// The least share of an origin, so that a few origins that hang stop no other.
+const MIN_ORIGIN_BYTES: usize = 1 << 20;
+/// The size of the requests in flight at which no origin gets even that.
+const MAX_TOTAL_REQUEST_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 const MAX_RUNNING_PROBES: usize = 64;
 /// The occurrences that wait for a full origin. Each takes about 60 bytes. Past it, they delay the others.
 const MAX_WAITING_OCCURRENCES: usize = 1 << 20;
@@ -85,7 +89,7 @@ impl ActionQueue {
         let clamp_bytes = |origin_bytes: usize| origin_bytes.min(compute_share(MAX_REQUEST_BYTES));
         let used_bytes: usize = self.origins.values().map(|origin| clamp_bytes(origin.request_bytes)).sum();
         let free_count = match used_bytes {
-            ..MAX_REQUEST_BYTES => {
+            ..MAX_TOTAL_REQUEST_BYTES => {
                 limits.get_concurrency().min(max_slot_count).saturating_sub(self.slot_count)
             }
             _ => 0,
@@ -100,7 +104,8 @@ impl ActionQueue {
             let held_count = origin_count + unknown_count;
             let share = compute_share(unused_count - selected_count + held_count);
             let share_bytes =
-                compute_share((MAX_REQUEST_BYTES + clamp_bytes(origin_bytes)).saturating_sub(used_bytes));
+                compute_share((MAX_REQUEST_BYTES + clamp_bytes(origin_bytes)).saturating_sub(used_bytes))
+                    .max(MIN_ORIGIN_BYTES);
             let request_count =
                 share_bytes.saturating_sub(origin_bytes).div_ceil(self.max_request_bytes.max(1));
             (limits.get_concurrency_per_origin().min(share).saturating_sub(held_count))

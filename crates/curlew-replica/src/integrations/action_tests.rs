@@ -157,10 +157,12 @@ fn an_origin_that_holds_large_requests_leaves_bytes_to_another() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a few origins take the whole byte budget of an action")]
 fn several_origins_that_hold_large_requests_leave_bytes_to_another() {
-    let counts = count_unanswered_requests(["a", "b", "c", "d", "e", "f"], 1);
-    assert!(counts[5] > 0, "known issue: a few origins take the whole byte budget of an action: {counts:?}");
+    let origins: [String; 70] = std::array::from_fn(|index| index.to_string());
+    let counts = count_unanswered_requests(origins.each_ref().map(String::as_str), 50);
+    assert_eq!(counts[1..3], [12, 3]);
+    assert_eq!(counts[3..68], [1; 65]);
+    assert_eq!(counts[68..], [0; 2], "the requests in flight must have a bounded size");
 }
 
 /// Returns the idempotency key of the first occurrence of `send`, after `prepare_state` in `first_epoch` and a restore
