@@ -265,3 +265,20 @@ def test_a_copy_that_is_archived_before_its_source_does_not_take_over_the_archiv
         copy.run_command("restore", target)
         ledger.put_item()
         check_known_issue(copy.try_command("backup", target).returncode == 1, "the copy has started the next timeline")
+
+
+@mark_known_issue
+def test_a_recovered_copy_of_a_data_directory_does_not_take_over_the_archive(tmp_path: Path) -> None:
+    target, copy = str(tmp_path / "archive"), create_cluster(tmp_path / "copy", 1)
+    with run_ledger(tmp_path, 1) as ledger:
+        ledger.cluster.stop_node(0, signal.SIGTERM)
+        shutil.copytree(ledger.cluster.directory / "n0", copy.directory / "n0")
+        ledger.cluster.start_node(0)
+        wait_until(lambda: ledger.cluster.is_ready(0), "the source is ready")
+        with run_nodes(copy):
+            wait_until(lambda: copy.try_command("recover", "--accept-data-loss").returncode == 0, "the copy recovers")
+            wait_until(lambda: copy.is_ready(0), "the copy is ready")
+            ledger.put_item()
+            ledger.cluster.run_command("backup", target, "--retain=1d")
+            result = copy.try_command("backup", target)
+            check_known_issue(result.returncode == 1, "the copy has started a timeline")

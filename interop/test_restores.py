@@ -97,13 +97,16 @@ def test_restores_of_a_table_with_few_remaining_keys_assign_different_ones(tmp_p
     assert abs(keys[0] - keys[1]) >= 2**32
 
 
-def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path: Path) -> None:
+@pytest.mark.parametrize("used_key_count", [1, 4_000_000_000])
+def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path: Path, used_key_count: int) -> None:
+    (tmp_path / "notes.jsonl").write_text(json.dumps({"id": used_key_count, "text": ""}))
     with run_plain_ledger(tmp_path) as ledger:
-        for name in ("monday", "tuesday"):
-            ledger.cluster.run_command("backup", tmp_path / name)
-            add_note(ledger.cluster)
+        ledger.cluster.run_command("backup", tmp_path / "monday")
+        ledger.cluster.run_command("import", "notes", tmp_path / "notes.jsonl")
+        ledger.cluster.run_command("backup", tmp_path / "tuesday")
+        last_key = int(add_note(ledger.cluster))
     keys = [restore_and_add_note(tmp_path / f"from-{name}", tmp_path / name) for name in ("tuesday", "monday")]
-    assert 2 < int(keys[0]) < int(keys[1])
+    assert last_key + 2**32 < int(keys[0]) < int(keys[1])
 
 
 @pytest.mark.parametrize("has_log", [True, False])

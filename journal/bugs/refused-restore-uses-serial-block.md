@@ -25,6 +25,12 @@ exactly that half, and all gave the same keys. An imported key of 9 × 10^15 was
 target with a clock in 2100. A restore's count now wraps around to one block at that limit, so restores stay apart, although a later one may then have
 lower keys. A recovery keeps the rule of 0.4.0, because every node applies it. The test is `test_restores_of_a_table_with_few_remaining_keys_assign_different_ones`.
 
+An independent model tester of the operator's tools restored Tuesday's backup and then Monday's. The offset was added to each table's own counter, so the keys
+that were used between the backups cancelled the time between the restores: 3.5 minutes for each day at 5,000 inserts a second. The offset now counts from the
+start of the table's block, and is one block larger to pass that block's keys. Raising each counter to the offset was rejected, because a table with imported keys
+above it would get the same keys in every restore. Backups on two sides of a block's end, which is 2^32 keys, still differ by 35 minutes. The test is
+`test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one`.
+
 ## Cost
 
 Keys have 14 digits after a restore, and not 10. The request `finish` names a number of keys, so a restore needs nodes of this release. Clusters from

@@ -44,9 +44,15 @@ does not have. The command reads the same files and gets the same answers in bot
 procedure could separate them, and it would stop every existing service that continues its archive after a restore. The source's next backup is refused
 with an error that names the other cluster's timeline.
 
+An independent model tester of the operator's tools showed the same with a copy of a data directory and `curlew recover`, even after the source's next
+backup. The copy keeps the cluster's id. It equals the documented recovery of a cluster whose lost members wrote, and were archived, a little longer: the
+same files and the same answers. The archive must follow that recovery, so it follows the copy. A recovery could store its time, as a restore does, but
+the archive would then refuse every real recovery whose lost members outlived it, which is when a backup matters most. That was not built.
+
 ## Tests
 
 In `interop/test_archive_epochs.py`: `test_a_copy_that_runs_beside_the_archived_cluster_needs_permission_to_replace_it`,
 `test_a_replaced_cluster_that_returns_does_not_take_the_archive_back`,
 `test_a_copy_from_a_single_backup_does_not_take_over_the_archive` and `test_a_cluster_from_a_single_backup_continues_the_archive_of_the_one_that_it_replaces`.
-`test_a_copy_that_is_archived_before_its_source_does_not_take_over_the_archive` is expected to fail.
+`test_a_copy_that_is_archived_before_its_source_does_not_take_over_the_archive` and
+`test_a_recovered_copy_of_a_data_directory_does_not_take_over_the_archive` are expected to fail.

@@ -8,4 +8,9 @@
 
 **Cost.** `recover --lost` stores the cause only at cluster version 2, because every member must apply it alike.
 
-**Tests.** `resuming_a_restored_cluster_keeps_the_pauses_from_before_its_backup` and `a_recovery_with_lost_members_pauses_actions`.
+**What the fix broke.** An independent model tester of the operator's tools restored a backup of 0.4.0 while one process still ran that release, so the
+cluster stayed at version 1 with causes in its state. A node of 0.4.0 then applied `curlew pause` differently, and the state hashes differed for good. At version 1, a
+pause, a deploy and a recovery now write what 0.4.0 does. Raising the version in the restored state was rejected, because the record that raises it also
+schedules migrations. The same tester showed that `resume` after a recovery at version 1 still ends the operator's pause. The changelog says so.
+
+**Tests.** `a_restored_pause_changes_as_in_the_previous_release_until_the_upgrade_is_finalized`, `resuming_a_restored_cluster_keeps_the_pauses_from_before_its_backup` and `a_recovery_with_lost_members_pauses_actions`.

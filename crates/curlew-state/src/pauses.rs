@@ -20,9 +20,11 @@ pub(crate) fn is_paused(store: &impl ReadStore, name: &str) -> bool {
     store.get(PAUSES_TREE, name.as_bytes()).is_some()
 }
 
-pub(crate) fn write_pause(store: &mut impl WriteStore, name: &str, is_paused: bool) {
+/// Without `keeps_cause`, it writes what release 0.4.0 does. A restored state has causes at either cluster version.
+pub(crate) fn write_pause(store: &mut impl WriteStore, name: &str, is_paused: bool, keeps_cause: bool) {
     if is_paused {
-        let is_restored = store.get(PAUSES_TREE, name.as_bytes()).is_some_and(|value| !value.is_empty());
+        let is_restored =
+            keeps_cause && store.get(PAUSES_TREE, name.as_bytes()).is_some_and(|value| !value.is_empty());
         store.put(PAUSES_TREE, name.as_bytes(), if is_restored { RETAINED_PAUSE } else { &[] });
     } else {
         store.delete(PAUSES_TREE, name.as_bytes());
@@ -54,15 +56,19 @@ pub(crate) fn list_paused_names(store: &impl ReadStore) -> Vec<String> {
 }
 
 /// Moves the pause of each task that a deploy renames to its new name.
-pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalog) {
+pub(crate) fn rename_paused_tasks(trees: &mut Trees, old: &Catalog, new: &Catalog, keeps_cause: bool) {
     let names: Vec<_> = (old.tasks())
         .filter_map(|task| {
             let value = trees.get(PAUSES_TREE, task.name.as_bytes())?.to_vec();
-            Some((&task.name, &new.get_task_by_id(task.id)?.name, value))
+            Some((
+                &task.name,
+                &new.get_task_by_id(task.id)?.name,
+                if keeps_cause { value } else { Vec::new() },
+            ))
         })
         .collect();
     // One task may take the old name of another.
-    names.iter().for_each(|(old_name, ..)| write_pause(trees, old_name, false));
+    names.iter().for_each(|(old_name, ..)| trees.delete(PAUSES_TREE, old_name.as_bytes()));
     names.iter().for_each(|(_, new_name, value)| trees.put(PAUSES_TREE, new_name.as_bytes(), value));
 }
 

@@ -103,8 +103,16 @@ impl State {
     }
 
     /// Like [`Self::advance_serial_keys`], for a restore, which skips any number of keys.
-    pub fn skip_serial_keys(&mut self, key_count: u64) {
-        self.update_serials(|trees, table| rows::skip_serial_keys_wrapping(trees, table, key_count));
+    /// With `is_from_block_start`, they count from the start of the block that a table is in, so that two states of one
+    /// cluster get the same keys for the same `key_count`. That must then be two blocks or more.
+    pub fn skip_serial_keys(&mut self, key_count: u64, is_from_block_start: bool) {
+        let offset = rows::read_serial(&self.trees, rows::FUTURE_TABLES);
+        self.update_serials(|trees, table| {
+            let used_count =
+                (rows::read_serial(trees, table) - offset).max(0) as u64 % rows::SERIAL_BLOCK_KEY_COUNT;
+            let key_count = key_count.saturating_sub(if is_from_block_start { used_count } else { 0 });
+            rows::skip_serial_keys_wrapping(trees, table, key_count);
+        });
     }
 
     fn update_serials(&mut self, update: impl Fn(&mut Trees, curlew_types::TableId)) {
@@ -129,7 +137,7 @@ impl State {
     pub fn pause_all_tasks(&mut self) {
         for task in self.deployment.catalog.tasks() {
             if !is_paused(&self.trees, &task.name) {
-                write_pause(&mut self.trees, &task.name, true);
+                write_pause(&mut self.trees, &task.name, true, true);
             }
         }
     }
@@ -149,8 +157,8 @@ impl State {
         for task in catalog.tasks().filter(|task| catalog.get_action(task.id).is_some()) {
             if stores_cause {
                 write_restore_pause(&mut self.trees, &task.name);
-            } else if !is_paused(&self.trees, &task.name) {
-                write_pause(&mut self.trees, &task.name, true);
+            } else {
+                write_pause(&mut self.trees, &task.name, true, false);
             }
         }
     }
@@ -281,7 +289,9 @@ impl State {
                 Effect::RevokeThrough { subject, time_ms: through_ms } => {
                     apply_revocation(trees, subject, *seq, through_ms.max(*time_ms), batch.rules);
                 }
-                Effect::SetPaused { name, is_paused } => write_pause(trees, name, is_paused),
+                Effect::SetPaused { name, is_paused } => {
+                    write_pause(trees, name, is_paused, batch.rules == ApplyRules::Current)
+                }
                 Effect::WriteBuiltinEntry { table, key, value } => table.write_entry(trees, key, value),
                 Effect::SetSizeLimit(limit) => self.metadata.set_limits(self.metadata.epoch_config, limit),
                 Effect::RaiseClusterVersion(version) => {
@@ -290,9 +300,9 @@ impl State {
                     }
                     self.metadata.raise_cluster_version(trees, version)
                 }
-                Effect::DeployStep(ref step) => self.deployment.apply_step(trees, *seq, step),
+                Effect::DeployStep(ref step) => self.deployment.apply_step(trees, *seq, step, batch.rules),
                 Effect::Deploy { catalog, code, source_map } => {
-                    self.deployment.apply_deploy(trees, *seq, catalog, code, source_map)
+                    self.deployment.apply_deploy(trees, *seq, catalog, code, source_map, batch.rules)
                 }
                 Effect::WriteRow { .. } | Effect::Emit { .. } | Effect::WriteTask { .. } => {
                     unreachable!("a batch has a list for each of these effects")

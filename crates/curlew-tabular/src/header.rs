@@ -28,7 +28,8 @@ pub enum Heading {
     Empty,
     /// An empty first heading, in a file whose other columns hold the primary key. R and pandas number the rows in it.
     RowNumbers,
-    Ignored,
+    /// It has this text.
+    Ignored(String),
 }
 
 impl Heading {
@@ -371,7 +372,7 @@ fn resolve_headings<'a>(
             );
         }
         headings.push(match heading_columns[..] {
-            _ if !ignored_names.is_empty() => Heading::Ignored,
+            _ if !ignored_names.is_empty() => Heading::Ignored(text.trim().into()),
             [] if text.trim().is_empty() => Heading::Empty,
             [] => bail!(
                 "the heading {quoted} is no field of {}, which has {}; rename it, or pass --ignore-column",

@@ -7,6 +7,7 @@ mod cell;
 mod csv;
 mod encoding;
 mod header;
+mod ignored_columns;
 mod nulls;
 mod observations;
 mod options;
@@ -18,6 +19,7 @@ mod source;
 mod text_export;
 mod time;
 
+pub use ignored_columns::IgnoredColumns;
 pub use observations::Observations;
 pub use options::{BytesEncoding, Escapes, ReadOptions};
 pub use row::RowDecoder;

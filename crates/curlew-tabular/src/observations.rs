@@ -1,5 +1,7 @@
 //! What the cells of a file show about its writer. One cell can make the reading of another ambiguous.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, bail, ensure};
 
 use crate::nulls::{MARKERS, describe_ambiguous_marker};
@@ -27,9 +29,17 @@ pub struct Observations {
     pub(crate) export_evidence: ExportEvidence,
     pub(crate) rounded_time: Option<u64>,
     pub(crate) skipped_row_number: Option<u64>,
+    /// The headings and JSON fields that `--ignore-column` has left out.
+    pub(crate) ignored_headings: BTreeSet<String>,
 }
 
 impl Observations {
+    pub(crate) fn add_ignored_heading(&mut self, heading: &str) {
+        if !self.ignored_headings.contains(heading) {
+            self.ignored_headings.insert(heading.into());
+        }
+    }
+
     /// Fails unless the row at `line` has as many cells as the first. A delimiter in a cell moves the later cells, and
     /// an empty heading at the header's end would hide that.
     pub(crate) fn check_cell_count(&mut self, line: u64, cell_count: usize) -> anyhow::Result<()> {
@@ -58,6 +68,7 @@ impl Observations {
             export_evidence: self.export_evidence.merge_rows(later.export_evidence),
             rounded_time: self.rounded_time.or(later.rounded_time),
             skipped_row_number: self.skipped_row_number.or(later.skipped_row_number),
+            ignored_headings: &self.ignored_headings | &later.ignored_headings,
         };
         if let Some(line) = self.unquoted_string.and(self.unquoted_na) {
             bail!("line {line}: {}", describe_ambiguous_marker("NA"));

@@ -43,7 +43,7 @@ impl RowDecoder {
         output: &mut Vec<u8>,
     ) -> anyhow::Result<()> {
         match text {
-            RowText::Json(bytes) => self.write_json_object(decode_text(bytes)?, output),
+            RowText::Json(bytes) => self.write_json_object(decode_text(bytes)?, observations, output),
             RowText::Csv(record) => {
                 let header = self.header.as_ref().expect("a CSV file has a header");
                 CsvRow { header, options: &self.options, record, line, observations }.write_object(output)
@@ -51,7 +51,12 @@ impl RowDecoder {
         }
     }
 
-    fn write_json_object(&self, text: &str, output: &mut Vec<u8>) -> anyhow::Result<()> {
+    fn write_json_object(
+        &self,
+        text: &str,
+        observations: &mut Observations,
+        output: &mut Vec<u8>,
+    ) -> anyhow::Result<()> {
         let value = Payload::from_json(text.trim_end()).map_err(|error| {
             // The parser counts lines within the row.
             let reason = error.to_string().replace(" at line 1 column ", " at column ");
@@ -76,7 +81,9 @@ impl RowDecoder {
                     );
                 }
             }
-            fields.retain(|(name, _)| !is_ignored(name));
+            for (name, _) in fields.extract_if(.., |(name, _)| is_ignored(name)) {
+                observations.add_ignored_heading(name.trim());
+            }
             msgpack::write_fields(output, fields);
         }
         Ok(())
@@ -205,7 +212,7 @@ impl CsvRow<'_> {
     /// Fails if skipping the cell at `index`, which belongs to no field, may lose a value.
     fn skip_cell(&mut self, heading: &Heading, index: usize, cell: Cell<'_>) -> anyhow::Result<()> {
         match heading {
-            Heading::Ignored => {}
+            Heading::Ignored(text) => self.observations.add_ignored_heading(text),
             _ if cell.is_blank() => {}
             Heading::RowNumbers if cell.bytes.iter().all(u8::is_ascii_digit) => {
                 self.observations.skipped_row_number.get_or_insert(self.line);

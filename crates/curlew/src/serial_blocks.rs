@@ -51,10 +51,10 @@ pub async fn reserve_serial_blocks(
             Some(block_count) => restored_offset + u64::from(block_count) * SERIAL_BLOCK_KEY_COUNT,
             None => {
                 let max_block = u64::from(find_max_restore_block(store).await?);
-                choose_offset(
-                    time_ms,
-                    max_state_offset.max(first_block_offset + max_block * SERIAL_BLOCK_KEY_COUNT),
-                )
+                let max_offset =
+                    max_state_offset.max(first_block_offset + max_block * SERIAL_BLOCK_KEY_COUNT);
+                // The keys count from the start of a table's block, of which it may have used nearly all.
+                choose_offset(time_ms, max_offset) + SERIAL_BLOCK_KEY_COUNT
             }
         };
         let block = (offset - first_block_offset).div_ceil(SERIAL_BLOCK_KEY_COUNT);

@@ -107,6 +107,8 @@ pub enum RestoreRequest {
         pause_tasks: bool,
         /// How many serial keys each table skips.
         skipped_key_count: u64,
+        /// Whether those count from the start of the block of keys that a table is in, and not from its highest key.
+        is_from_block_start: bool,
         /// The time of the restore, which the cluster stores for its archive.
         time_ms: Option<u64>,
     },

@@ -249,11 +249,22 @@ impl Checkpointer {
                     |restore: &mut Restore| restore.write_chunk(&self.store, (range_index, offset), &data.0);
                 outbox.acknowledge_admin(address, restore.and_then(write_chunk));
             }
-            RestoreRequest::Finish { summary: expected, pause_tasks, skipped_key_count, time_ms } => {
+            RestoreRequest::Finish {
+                summary: expected,
+                pause_tasks,
+                skipped_key_count,
+                is_from_block_start,
+                time_ms,
+            } => {
                 let restore = self.restore.as_ref().ok_or_else(create_missing_error);
                 let backup = (restore.and_then(|restore| restore.verify(&expected, self.run_parallel)))
                     .and_then(|backup| {
-                        backup.prepare_first_state(&self.store, skipped_key_count, pause_tasks, time_ms)
+                        backup.prepare_first_state(
+                            &self.store,
+                            (skipped_key_count, is_from_block_start),
+                            pause_tasks,
+                            time_ms,
+                        )
                     });
                 match backup {
                     Ok(backup) => outbox.push(Output::Driver(DriverInput::BackupVerified(address, backup))),

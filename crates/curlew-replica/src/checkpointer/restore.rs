@@ -130,11 +130,11 @@ impl VerifiedBackup {
     pub(super) fn prepare_first_state(
         mut self,
         store: &CheckpointStore,
-        skipped_key_count: u64,
+        (skipped_key_count, is_from_block_start): (u64, bool),
         should_pause_tasks: bool,
         time_ms: Option<u64>,
     ) -> Result<Self, CallError> {
-        self.state.skip_serial_keys(skipped_key_count);
+        self.state.skip_serial_keys(skipped_key_count, is_from_block_start);
         time_ms.inspect(|time_ms| self.state.set_restore_time(*time_ms));
         // The backup may be a staging copy of a cluster that sends the same requests.
         self.state.pause_restored_actions();

@@ -76,6 +76,7 @@ impl World {
                     summary: backup.summary.clone(),
                     pause_tasks: false,
                     skipped_key_count: curlew_state::SERIAL_BLOCK_KEY_COUNT,
+                    is_from_block_start: false,
                     time_ms: None,
                 };
                 world.try_admin_request(host, AdminRequest::Restore(finish));

@@ -22,6 +22,7 @@ fn a_restore_is_repeated_after_a_crash_before_or_after_its_commit() {
             summary: backup.summary.clone(),
             pause_tasks: false,
             skipped_key_count: curlew_state::SERIAL_BLOCK_KEY_COUNT,
+            is_from_block_start: false,
             time_ms: None,
         });
         world.run_with_empty_nodes(members, |world| {

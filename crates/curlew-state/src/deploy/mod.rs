@@ -287,6 +287,7 @@ impl Deployment {
         encoded_catalog: &[u8],
         code: &str,
         source_map: &str,
+        rules: ApplyRules,
     ) {
         if let Some(staged) = &self.staged
             && staged.plan.catalog == decode_value(encoded_catalog)
@@ -299,12 +300,18 @@ impl Deployment {
             trees.delete(BUNDLE_TREE, key);
         }
         let replaced_bundle = self.bundle.clone();
-        self.replace_catalog(trees, seq, encoded_catalog);
+        self.replace_catalog(trees, seq, encoded_catalog, rules);
         self.replaced_bundle = replaced_bundle;
     }
 
     /// Applies `step` of record `seq`, as far as it does not wait for [`Self::finish_batch`].
-    pub(crate) fn apply_step(&mut self, trees: &mut Trees, seq: Seq, step: &DeployStep<'_>) {
+    pub(crate) fn apply_step(
+        &mut self,
+        trees: &mut Trees,
+        seq: Seq,
+        step: &DeployStep<'_>,
+        rules: ApplyRules,
+    ) {
         if *step == DeployStep::KeepPrevious {
             self.keep_as_previous(trees, seq);
         }
@@ -319,7 +326,7 @@ impl Deployment {
         let deploy = StagedDeploy::decode(deploy).expect("the executor encoded the deploy");
         deploy.start_backfill(trees);
         let catalog = self.catalog.add_staged_indexes(&deploy.plan.catalog);
-        self.replace_catalog(trees, seq, &encode_value(&catalog));
+        self.replace_catalog(trees, seq, &encode_value(&catalog), rules);
     }
 
     /// Has the fields cleared that deploys of the first cluster version have dropped.
@@ -339,7 +346,7 @@ impl Deployment {
     }
 
     /// The work follows from comparing the two catalogs. Removing a tree takes constant time.
-    fn replace_catalog(&mut self, trees: &mut Trees, seq: Seq, encoded_catalog: &[u8]) {
+    fn replace_catalog(&mut self, trees: &mut Trees, seq: Seq, encoded_catalog: &[u8], rules: ApplyRules) {
         if find_catalog(trees, seq).is_none_or(|(_, current)| current != encoded_catalog) {
             trees.put(CATALOGS_TREE, &seq.0.to_be_bytes(), encoded_catalog);
         }
@@ -372,6 +379,6 @@ impl Deployment {
         } else {
             migrate_tasks(trees, &changed_ids, new);
         }
-        rename_paused_tasks(trees, old, new);
+        rename_paused_tasks(trees, old, new, rules == ApplyRules::Current);
     }
 }

@@ -1,6 +1,6 @@
 //! Pauses and resumes a procedure or task, and refuses the calls of a paused procedure.
 
-use curlew_types::{CallError, CallResult, PauseArguments, RESERVED_PREFIX, SystemCode};
+use curlew_types::{CallError, CallResult, ClusterVersion, PauseArguments, RESERVED_PREFIX, SystemCode};
 
 use super::Transaction;
 use super::builtins::{create_arguments_error, encode_result};
@@ -34,7 +34,8 @@ impl Transaction<'_> {
         }
         if was_paused != should_pause || (should_pause && !is_paused_by_admin(&self.source, &name)) {
             let overlay = self.source.get_overlay()?;
-            write_pause(&mut overlay.store, &name, should_pause);
+            let keeps_cause = overlay.get_cluster_version() >= ClusterVersion::SECOND;
+            write_pause(&mut overlay.store, &name, should_pause, keeps_cause);
             overlay.effects.push(&Effect::SetPaused { name: &name, is_paused: should_pause });
         }
         encode_result(&(was_paused != should_pause))

@@ -13,6 +13,7 @@ mod model;
 mod outcome_budgets;
 mod outcomes;
 mod past_states;
+mod pauses;
 mod readers;
 mod renames;
 mod replaced_declarations;

@@ -78,6 +78,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
         summary: summary.clone(),
         pause_tasks: options.pause_tasks,
         skipped_key_count,
+        is_from_block_start: options.serial_block_count.is_none(),
         time_ms: Some(time_ms),
     };
     session.send::<IgnoredAny>(AdminRequest::Restore(finish)).await?;

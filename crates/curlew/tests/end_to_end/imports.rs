@@ -328,3 +328,31 @@ fn an_insert_is_not_assigned_the_key_of_a_row_that_an_import_has_yet_to_commit()
     assert_eq!(importer.admin.call("createJob", json!({ "zone": 1 }))["id"], 100_001);
     assert!(import.wait_for_exit().success());
 }
+
+#[test]
+fn a_column_that_one_file_ignores_is_not_dropped_from_another_table() {
+    let importer = Importer::start_with_source(
+        "export const drivers = table({ name: t.string() }, { primaryKey: 'name' });
+         export const jobs = table({ id: t.serial(), zone: t.nullable(t.int()) }, { primaryKey: 'id' });",
+    );
+    let import_files = |files: [(&str, &str); 2], ignored_names: &[&str]| {
+        let directory = tempfile::tempdir_in(importer.directory.path()).unwrap().keep();
+        files.iter().for_each(|(name, text)| std::fs::write(directory.join(name), text).unwrap());
+        let mut command = importer.create_command(&["import", directory.to_str().unwrap()]);
+        command.args(ignored_names.iter().map(|name| format!("--ignore-column={name}")));
+        command
+    };
+    let jobs = ("jobs.csv", "id,zone\n41,1\n");
+    for files in [
+        [("drivers.csv", "ID,name\n1,ann\n"), jobs],
+        [("drivers.jsonl", r#"{"id": 1, "name": "ann"}"#), ("jobs.jsonl", r#"{"id": 41}"#)],
+    ] {
+        assert_contains(
+            run_failing(&mut import_files(files, &["id"])),
+            "--ignore-column applies to every file",
+        );
+        assert_eq!(importer.export_table("jobs"), "");
+    }
+    run_successful(&mut import_files([("drivers.csv", "number,name\n1,ann\n"), jobs], &["number", "zone"]));
+    assert_eq!(importer.export_table("jobs"), r#"{"id":41,"zone":null}"#);
+}

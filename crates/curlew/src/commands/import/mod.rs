@@ -18,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use curlew_tabular::{Format, ReadOptions, RowSource};
+use curlew_tabular::{Format, IgnoredColumns, ReadOptions, RowSource};
 
 use self::check::{CheckedRows, Checker};
 use self::inputs::Inputs;
@@ -74,6 +74,7 @@ async fn check_files(
     options: &ReadOptions,
 ) -> anyhow::Result<CheckedRows> {
     let mut checker = Checker::create(Arc::clone(inputs), Some(session))?;
+    let mut ignored_columns = IgnoredColumns::default();
     for (file_index, input) in inputs.files.iter().enumerate() {
         let check_file = async {
             let file = File::open(&input.path).context("cannot open the file")?;
@@ -90,8 +91,9 @@ async fn check_files(
             let print_file_notice =
                 |notice| bar.suspend(|| print_notice(format_args!("{}: {notice}", input.path.display())));
             source.describe_skipped_lines().into_iter().for_each(print_file_notice);
-            checker.check_file(file_index, source).await?.list_notices().for_each(print_file_notice);
-            anyhow::Ok(())
+            let observations = checker.check_file(file_index, source).await?;
+            observations.list_notices().for_each(print_file_notice);
+            ignored_columns.add_file(&input.path, &input.schema, &observations)
         };
         match check_file.await {
             Err(error) if inputs.files.len() > 1 => {
