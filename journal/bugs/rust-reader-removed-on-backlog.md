@@ -27,5 +27,18 @@ Three nodes, a resume into 200,000 events, `max_buffered_items` of 8,192, and de
 **Tests.** `reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue` and `slow_reader_is_removed_and_does_not_throttle_the_connection`, in `crates/curlew-client/tests/network/websocket.rs`.
 The first fails without the fix, and the second with the first attempt.
 
-**What remains.** An independent model tester showed that an unread subscription spends the whole budget, so a fast reader beside it was removed in 6 of 6 runs. At a load average of 80, 1 of 13 was removed without one.
-A budget for each subscription was not taken: 100 unread ones would delay replies by 20 s. `fast_reader_gets_its_backlog_beside_an_unread_subscription` is expected to fail.
+## A fast reader beside an unread subscription
+
+An independent model tester showed that an unread subscription spent the whole budget, so a fast reader beside it was removed in 6 of 6 runs. A plain
+budget for each subscription had been rejected, because 100 unread ones would delay replies by 20 s.
+
+Now each subscription has a budget, and a wait is charged to every subscription that still has unread items at its end. A fast reader empties its
+queue during another's wait, and keeps its budget. Unread subscriptions that fill together spend theirs in the same 200 ms.
+
+**Cost.** Subscriptions that overflow one after another, each from an empty queue, cost one wait each: 200 ms for every `max_buffered_items` events.
+
+A reader whose thread stalls for 200 ms with a full queue is still removed. Until it continues, it looks like one that never reads again, and the
+client must bound both its memory and the delay of replies. That is the documented limit.
+
+`fast_reader_gets_its_backlog_beside_an_unread_subscription` fails without the fix. It now runs on a paused clock, because a test that must pass
+cannot depend on the machine's load. `unread_subscriptions_that_fill_together_share_one_wait` bounds the delay.

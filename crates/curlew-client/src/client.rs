@@ -21,7 +21,7 @@ use curlew_client_core::{
     WatchItem,
 };
 
-/// The time in each `READER_WAIT_PERIOD` for which the client's task may wait for readers, and so delay replies.
+/// The time in each `READER_WAIT_PERIOD` for which the client's task may wait for a reader, and so delay replies.
 const MAX_READER_WAIT: Duration = Duration::from_millis(200);
 const READER_WAIT_PERIOD: Duration = Duration::from_secs(1);
 
@@ -95,7 +95,6 @@ impl Client {
             subscriptions: HashMap::new(),
             watches: HashMap::new(),
             dropped_watches: FuturesUnordered::new(),
-            reader_wait_budget: ReaderWaitBudget::default(),
         };
         tokio::spawn(task.run(request_receiver, leave_receiver));
         Self { requests, leaves, state }
@@ -249,6 +248,7 @@ struct SubscriptionSender {
     items: mpsc::Sender<SubscriptionItem>,
     overflow: oneshot::Sender<Vec<SubscriptionItem>>,
     rooms: Vec<RoomAddress>,
+    wait_budget: ReaderWaitBudget,
 }
 
 /// Lets a fast reader keep up with a backlog, while a slow one cannot throttle the connection.
@@ -260,16 +260,12 @@ struct ReaderWaitBudget {
 }
 
 impl ReaderWaitBudget {
-    /// Waits until half of `items` is free, or the budget is spent. One poll of the client's task can queue
-    /// thousands of events, while tokio limits the reader to 128 in one of its own.
-    async fn wait_for_reader(&mut self, items: &mpsc::Sender<SubscriptionItem>) {
-        let start = Instant::now();
-        if self.period_end.is_none_or(|period_end| start >= period_end + self.spent) {
-            *self = Self { spent: Duration::ZERO, period_end: Some(start + READER_WAIT_PERIOD) };
+    /// Starts a new period if the last one has ended by `now`, and returns the time that remains in it.
+    fn renew_period(&mut self, now: Instant) -> Duration {
+        if self.period_end.is_none_or(|period_end| now >= period_end + self.spent) {
+            *self = Self { spent: Duration::ZERO, period_end: Some(now + READER_WAIT_PERIOD) };
         }
-        let Some(remaining) = MAX_READER_WAIT.checked_sub(self.spent) else { return };
-        drop(tokio::time::timeout(remaining, items.reserve_many(items.max_capacity().div_ceil(2))).await);
-        self.spent += start.elapsed();
+        MAX_READER_WAIT.saturating_sub(self.spent)
     }
 }
 
@@ -284,7 +280,6 @@ struct ClientTask {
     watches: HashMap<RequestId, watch::Sender<Option<WatchItem>>>,
     /// Each future ends with a watch's id when the application drops it.
     dropped_watches: FuturesUnordered<BoxFuture<'static, RequestId>>,
-    reader_wait_budget: ReaderWaitBudget,
 }
 
 impl ClientTask {
@@ -313,14 +308,32 @@ impl ClientTask {
                     self.driver.core_mut().unwatch(id);
                 }
                 notification = self.driver.next_notification() => {
-                    if let Notification::Item { id, .. } = &notification
-                        && let Some(sender) = self.subscriptions.get(id)
-                        && sender.items.capacity() == 0
-                    {
-                        self.reader_wait_budget.wait_for_reader(&sender.items).await;
+                    if let Notification::Item { id, .. } = &notification {
+                        self.wait_for_reader(*id).await;
                     }
                     self.handle_notification(notification);
                 }
+            }
+        }
+    }
+
+    /// If the queue of subscription `id` is full, waits until half of it is free or its budget is spent. One poll of
+    /// this task can queue thousands of events, while tokio limits the reader to 128 in one of its own.
+    async fn wait_for_reader(&mut self, id: RequestId) {
+        let sender = self.subscriptions.get_mut(&id).filter(|sender| sender.items.capacity() == 0);
+        let Some(SubscriptionSender { items, wait_budget, .. }) = sender else { return };
+        let start = Instant::now();
+        let remaining = wait_budget.renew_period(start);
+        if remaining.is_zero() {
+            return;
+        }
+        drop(tokio::time::timeout(remaining, items.reserve_many(items.max_capacity().div_ceil(2))).await);
+        // Every reader has had this time. Charging each that is still behind keeps their waits from adding up.
+        let elapsed = start.elapsed();
+        for (&other_id, SubscriptionSender { items, wait_budget, .. }) in &mut self.subscriptions {
+            if other_id == id || items.capacity() < items.max_capacity() {
+                wait_budget.renew_period(start);
+                wait_budget.spent += elapsed;
             }
         }
     }
@@ -399,8 +412,11 @@ impl ClientTask {
     ) -> Subscription {
         let (item_sender, items) = mpsc::channel(self.max_buffered_items);
         let (overflow_sender, overflow) = oneshot::channel();
-        self.subscriptions
-            .insert(id, SubscriptionSender { items: item_sender, overflow: overflow_sender, rooms });
+        let wait_budget = ReaderWaitBudget::default();
+        self.subscriptions.insert(
+            id,
+            SubscriptionSender { items: item_sender, overflow: overflow_sender, rooms, wait_budget },
+        );
         Subscription { id, client, joined, items, overflow, last_items: Vec::new().into_iter() }
     }
 
@@ -419,7 +435,7 @@ impl ClientTask {
 
     fn end_overflowed_subscription(&mut self, id: RequestId) {
         self.driver.core_mut().leave(id);
-        let Some(SubscriptionSender { items, overflow, rooms }) = self.subscriptions.remove(&id) else {
+        let Some(SubscriptionSender { items, overflow, rooms, .. }) = self.subscriptions.remove(&id) else {
             return;
         };
         let message =

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use curlew_client::{Client, ClientOptions, ConnectionState, Endpoints, SubscriptionItem, TokenSource};
+use curlew_client::{
+    Client, ClientOptions, ConnectionState, Endpoints, Subscription, SubscriptionItem, TokenSource,
+};
 use curlew_protocol::Encoding;
 use curlew_protocol::event_run::EventItem;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
@@ -136,29 +138,36 @@ fn list_backlog_positions() -> impl Iterator<Item = (Seq, u32)> {
     (3..3 + BACKLOG_RECORD_COUNT).flat_map(|seq| (0..EVENTS_PER_RECORD).map(move |index| (Seq(seq), index)))
 }
 
-/// Sends a backlog of 12,000 events to a reader that blocks its thread for `time_per_event`.
-/// Returns whether it got every event. With `has_unread_subscription`, another subscription overflows first.
-async fn read_backlog(
-    max_buffered_items: usize,
-    time_per_event: Duration,
-    has_unread_subscription: bool,
-) -> bool {
-    let (client, listener) = start_client(ClientOptions { max_buffered_items, ..Default::default() }).await;
-    let subscription = client.join(vec!["a".into()], None);
-    let _unread_subscription = client.join(vec!["b".into()], None);
+/// Keeps tokio from advancing a paused clock while the sockets are idle, until the result is dropped. The client's
+/// waits for a reader then take no time, so no stall of the test's thread matters.
+fn inhibit_clock_advance() -> impl Sized {
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
+    sender
+}
+
+/// Joins the rooms `0` to `room_count - 1`, each with its own subscription and a queue of 1,000 items.
+async fn join_rooms(room_count: usize) -> (Vec<Subscription>, Peer<TcpStream>) {
+    let (client, listener) =
+        start_client(ClientOptions { max_buffered_items: 1_000, ..Default::default() }).await;
+    let joins: Vec<_> =
+        (0..room_count).map(|index| client.join(vec![index.to_string().into()], None)).collect();
     let mut peer = Peer::welcome_client(accept_stream(&listener).await).await;
-    for _ in 0..2 {
+    for _ in 0..room_count {
         let Some(ClientFrame::Join { id, .. }) = peer.receive_frame().await else { panic!("no join") };
-        peer.send_frame(ServerFrame::Joined {
-            id,
-            result: None,
-            field_types: None,
-            seq: SEQ,
-            cursor: CURSOR,
-        })
-        .await;
+        let joined = ServerFrame::Joined { id, result: None, field_types: None, seq: SEQ, cursor: CURSOR };
+        peer.send_frame(joined).await;
     }
-    let mut subscription = subscription.await.unwrap();
+    (futures_util::future::try_join_all(joins).await.unwrap(), peer)
+}
+
+/// Sends a backlog of 12,000 events to room `0`, whose reader blocks its thread for `time_per_event`.
+/// Returns whether it got every event.
+async fn read_backlog(
+    mut subscription: Subscription,
+    peer: &mut Peer<TcpStream>,
+    time_per_event: Duration,
+) -> bool {
     let reader = tokio::spawn(async move {
         for (seq, index) in list_backlog_positions() {
             let Some(SubscriptionItem::Event(event)) = subscription.next_item().await else { return false };
@@ -170,39 +179,66 @@ async fn read_backlog(
         }
         true
     });
-    if has_unread_subscription {
-        let items =
-            (0..2_000).map(|index| EventItem(Seq(2), index, "changed".into(), Payload::NULL)).collect();
-        peer.send_frame(ServerFrame::Events { room: "b".into(), items, partial: false }).await;
-    }
     let items = list_backlog_positions()
         .map(|(seq, index)| EventItem(seq, index, "changed".into(), Payload::NULL))
         .collect();
-    peer.send_frame(ServerFrame::Events { room: "a".into(), items, partial: false }).await;
+    peer.send_frame(ServerFrame::Events { room: "0".into(), items, partial: false }).await;
     reader.await.unwrap()
+}
+
+/// Overflows the unread subscriptions of the rooms `1` to `room_count`, whose queues fill together. Returns the time of
+/// the paused clock until the client has left them.
+async fn overflow_rooms(peer: &mut Peer<TcpStream>, room_count: u32) -> Duration {
+    let rooms = (1..=room_count).chain(1..=room_count);
+    for (first_index, room) in (0..).step_by(600).zip(rooms) {
+        let indexes = first_index..first_index + 600;
+        let items = indexes.map(|index| EventItem(Seq(2), index, "changed".into(), Payload::NULL)).collect();
+        let partial = first_index < 600 * (2 * room_count - 1);
+        peer.send_frame(ServerFrame::Events { room: room.to_string().into(), items, partial }).await;
+    }
+    let start = tokio::time::Instant::now();
+    let mut left_count = 0;
+    while left_count < room_count {
+        tokio::select! {
+            biased;
+            frame = peer.receive_frame() => left_count += u32::from(matches!(frame, Some(ClientFrame::Leave { .. }))),
+            // Only this step moves the clock, after the sockets have had a turn.
+            _ = tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_millis(2))) => {
+                tokio::time::advance(Duration::from_millis(5)).await;
+            }
+        }
+    }
+    start.elapsed()
 }
 
 #[tokio::test(start_paused = true)]
 async fn reader_that_keeps_reading_gets_a_backlog_larger_than_its_queue() {
-    // The queue fills many times. Those waits take no time on the paused clock, so no stall of this thread matters.
-    // A running blocking task keeps tokio from advancing the clock while the sockets are idle.
-    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
-    tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(60)));
-    assert!(read_backlog(1_000, Duration::ZERO, false).await, "the subscription ended");
+    let _inhibitor = inhibit_clock_advance();
+    let (mut subscriptions, mut peer) = join_rooms(1).await;
+    assert!(read_backlog(subscriptions.remove(0), &mut peer, Duration::ZERO).await, "the subscription ended");
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: the fast reader was removed")]
+#[tokio::test(start_paused = true)]
 async fn fast_reader_gets_its_backlog_beside_an_unread_subscription() {
-    // A stall of this thread can renew the client's budget, so one run is not enough.
-    for _ in 0..5 {
-        assert!(read_backlog(1_000, Duration::ZERO, true).await, "known issue: the fast reader was removed");
-    }
+    let _inhibitor = inhibit_clock_advance();
+    let (mut subscriptions, mut peer) = join_rooms(2).await;
+    overflow_rooms(&mut peer, 1).await;
+    assert!(read_backlog(subscriptions.remove(0), &mut peer, Duration::ZERO).await, "the subscription ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_subscriptions_that_fill_together_share_one_wait() {
+    let _inhibitor = inhibit_clock_advance();
+    let (_subscriptions, mut peer) = join_rooms(21).await;
+    let delay = overflow_rooms(&mut peer, 20).await;
+    assert!(delay < Duration::from_secs(2), "the client waited for {delay:?}");
 }
 
 #[tokio::test]
 async fn slow_reader_is_removed_and_does_not_throttle_the_connection() {
-    assert!(!read_backlog(1_000, Duration::from_millis(1), false).await, "the client waited for the reader");
+    let (mut subscriptions, mut peer) = join_rooms(1).await;
+    let has_read_all = read_backlog(subscriptions.remove(0), &mut peer, Duration::from_millis(1)).await;
+    assert!(!has_read_all, "the client waited for the reader");
 }
 
 #[tokio::test]
