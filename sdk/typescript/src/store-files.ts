@@ -2,6 +2,9 @@
 //
 // Each line of a log is one write in JSON. A log is created, and later compacted, by renaming a synced file of one line.
 // That rename also commits an adoption: the line names the adopted slots, and whoever reads it deletes them.
+//
+// A stalled client keeps its locks, so its slot is *revoked* by renaming the directory. A write is confirmed only if the
+// slot still has its name afterwards, so the next reader of the renamed log sees every confirmed write.
 
 import { constants, mkdir, open, readdir, readFile, rename, rm, stat } from "node:fs/promises";
 import { dirname, join, resolve } from "node:path";
@@ -15,6 +18,10 @@ const COMPACTION_SLACK_LENGTH = 1024 * 1024;
 /** Without `O_CREAT`, so that an append to a deleted log fails. */
 const APPEND_FLAGS = constants.O_WRONLY | constants.O_APPEND;
 
+const REVOKED_PREFIX = "revoked-";
+/** Matches one `REVOKED_PREFIX` for each revocation of a slot. */
+const REVOCATIONS_PATTERN = new RegExp(`^(?:${REVOKED_PREFIX})*`);
+
 /** Names the directory, on a local file system, in which `ClientStore` keeps its files. */
 export class FileStorage {
   constructor(readonly directory: string) {
@@ -24,6 +31,10 @@ export class FileStorage {
 
 function ignoreMissingFile(error: NodeJS.ErrnoException): undefined {
   if (error.code !== "ENOENT") throw error;
+}
+
+function getOriginalId(id: string): string {
+  return id.replace(REVOCATIONS_PATTERN, "");
 }
 
 async function syncDirectory(path: string): Promise<void> {
@@ -71,7 +82,6 @@ function parseLog(path: string, text: string): SlotWrite[] {
 /** One client writes through it. Only a lock's holder changes a slot, so a slot that exists has the expected revision. */
 export class FileStore implements SlotStore {
   readonly hasSharedLocks = true;
-  readonly hasTransactions = false;
   private readonly directory: string;
   /** How much may be appended before a compaction. It is 0 after a failed write, which may have left a torn line. */
   private remainingLength = 0;
@@ -82,11 +92,26 @@ export class FileStore implements SlotStore {
 
   async lockSlot(id: string, isNew: boolean): Promise<ReleaseLock | undefined> {
     if (isNew) await createDirectory(this.getPath(id));
-    return acquireFileLock(this.getPath(id, "lock")).catch(ignoreMissingFile);
+    const releaseLock = await this.acquireLock(id, "lock");
+    try {
+      if (releaseLock && id.startsWith(REVOKED_PREFIX)) await this.abortRewrites();
+      return releaseLock;
+    } catch (error) {
+      await releaseLock?.();
+      throw error;
+    }
   }
 
   lockAdoption(id: string): Promise<ReleaseLock | undefined> {
-    return acquireFileLock(this.getPath(id, "adoption-lock")).catch(ignoreMissingFile);
+    return this.acquireLock(id, "adoption-lock");
+  }
+
+  /** Windows renames no directory with an open file, so there the caller keeps waiting. */
+  async revokeSlot(id: string): Promise<boolean> {
+    const [renaming] = await Promise.allSettled([
+      rename(this.getPath(id), this.getPath(REVOKED_PREFIX + id)),
+    ]);
+    return renaming.status === "fulfilled";
   }
 
   async listSlotIds(): Promise<string[]> {
@@ -103,19 +128,21 @@ export class FileStore implements SlotStore {
       const unreadIds = allIds.filter((id) => logs.get(id) === undefined);
       for (const id of unreadIds) logs.set(id, await this.readLog(id).catch(ignoreMissingFile));
       if (unreadIds.length > 0) continue;
-      return allIds.filter((id) => ids?.includes(id) ?? true).map((id) => applyWrites(logs.get(id) ?? []));
+      const selectedIds = allIds.filter((id) => ids?.includes(id) ?? true);
+      return selectedIds.map((id) => ({ ...applyWrites(logs.get(id) ?? []), id }));
     }
   }
 
-  async commitWrite(write: SlotWrite): Promise<boolean> {
+  async commitWrite(write: SlotWrite): Promise<boolean | "revoked"> {
     const { header, adoptedSlots } = write;
     const { remainingLength } = this;
     this.remainingLength = 0;
-    for (const { id } of adoptedSlots) if (!(await this.hasLog(id))) return false;
     const appendLine = () => writeLine(this.getPath(header.id, "log"), APPEND_FLAGS, write);
     const isAppend = header.revision > 1 && remainingLength > 0 && adoptedSlots.length === 0;
     const length = await (isAppend ? appendLine() : this.rewriteLog(write)).catch(ignoreMissingFile);
     if (length === undefined) return false;
+    if (!isAppend) await this.finishRewrite(write).catch(ignoreMissingFile);
+    if (!(await this.hasLog(header.id))) return "revoked";
     this.remainingLength = isAppend ? remainingLength - length : length + COMPACTION_SLACK_LENGTH;
     return true;
   }
@@ -129,27 +156,51 @@ export class FileStore implements SlotStore {
     await this.deleteSlots((await this.listDirectories()).filter((id) => !id.startsWith(TOMBSTONE_PREFIX)));
   }
 
-  /** Returns the length of the new log. */
-  private async rewriteLog(write: SlotWrite): Promise<number> {
+  /** A revoked slot has new lock files, since the stalled client holds the previous ones. */
+  private acquireLock(id: string, fileName: string): Promise<ReleaseLock | undefined> {
+    const path = this.getPath(id, `${id.match(REVOCATIONS_PATTERN)?.[0]}${fileName}`);
+    return acquireFileLock(path).catch(ignoreMissingFile);
+  }
+
+  /** Returns the length of the new log, or `undefined` if an adopted slot is gone. */
+  private async rewriteLog(write: SlotWrite): Promise<number | undefined> {
     const { id, revision } = write.header;
     const { mutations } = applyWrites([...(revision > 1 ? await this.readLog(id) : []), write]);
-    const length = await writeLine(this.getPath(id, "log.new"), "w", { ...write, changes: mutations });
-    await rename(this.getPath(id, "log.new"), this.getPath(id, "log"));
-    await syncDirectory(this.getPath(id));
-    await this.deleteSlots(write.adoptedSlots.map((slot) => slot.id));
+    const newPath = this.getPath(id, "log.new");
+    const length = await writeLine(newPath, "w", { ...write, changes: mutations });
+    // The new log exists before this check, so `abortRewrites` finds it if a revocation follows.
+    for (const adoptedSlot of write.adoptedSlots)
+      if (!(await this.hasLog(adoptedSlot.id))) return void (await rm(newPath, { force: true }));
+    await rename(newPath, this.getPath(id, "log"));
     return length;
+  }
+
+  private async finishRewrite(write: SlotWrite): Promise<void> {
+    await syncDirectory(this.getPath(write.header.id));
+    await this.deleteSlots(await this.listAdoptedIds(write));
+  }
+
+  /** Makes each rewrite in progress fail, because it may adopt a slot that was revoked since. Its client repeats it. */
+  private async abortRewrites(): Promise<void> {
+    for (const id of await this.listDirectories())
+      if (!id.startsWith(TOMBSTONE_PREFIX)) await rm(this.getPath(id, "log.new"), { force: true });
   }
 
   /** Also completes an adoption whose client has not deleted the adopted slots. */
   private async readLog(id: string): Promise<SlotWrite[]> {
     const path = this.getPath(id, "log");
     const writes = parseLog(path, await readFile(path, "utf8"));
-    for (const adoptedSlot of writes[0]?.adoptedSlots ?? []) {
-      if (!(await this.hasLog(adoptedSlot.id))) continue;
-      await syncDirectory(this.getPath(id));
-      await this.deleteSlots([adoptedSlot.id]);
-    }
+    const adoptedIds = writes[0] ? await this.listAdoptedIds(writes[0]) : [];
+    if (adoptedIds.length > 0) await syncDirectory(this.getPath(id));
+    await this.deleteSlots(adoptedIds);
     return writes;
+  }
+
+  /** Returns the present ids of the slots that `write` adopts. */
+  private async listAdoptedIds({ adoptedSlots }: SlotWrite): Promise<string[]> {
+    if (adoptedSlots.length === 0) return [];
+    const originalIds = new Set(adoptedSlots.map(({ id }) => getOriginalId(id)));
+    return (await this.listSlotIds()).filter((id) => originalIds.has(getOriginalId(id)));
   }
 
   private async listDirectories(): Promise<string[]> {

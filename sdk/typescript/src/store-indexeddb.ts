@@ -94,7 +94,6 @@ async function readSlotIds(records: IDBObjectStore, prefix: Prefix): Promise<str
 
 export class IndexedDbStore implements SlotStore {
   readonly hasSharedLocks = getWebLocks() !== undefined;
-  readonly hasTransactions = true;
 
   constructor(private readonly key: string) {}
 

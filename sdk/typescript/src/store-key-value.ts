@@ -13,7 +13,6 @@ export interface KeyValueStorage {
 
 export class KeyValueStore implements SlotStore {
   readonly hasSharedLocks = getWebLocks() !== undefined;
-  readonly hasTransactions = true;
   private cache: { text: string | null | undefined; slots: Slot[] } = { text: null, slots: [] };
 
   constructor(

@@ -104,15 +104,18 @@ export class OwnedSlot {
     await this.resolveFailedWrite();
     const ids = await this.store.listSlotIds();
     const otherIds = ids.filter((id) => !this.heldLocks.has(id) && !id.startsWith(TOMBSTONE_PREFIX));
+    let hasRevoked = false;
     try {
-      if (this.orphans.length === 0) await this.findOrphans(otherIds, context);
+      if (this.orphans.length === 0) hasRevoked = await this.findOrphans(otherIds, context);
     } finally {
       await this.releaseLocks();
     }
+    if (hasRevoked) return this.scanSlots(context);
     return this.orphans.length > 0 || !ids.includes(this.id);
   }
 
-  private async findOrphans(ids: string[], context: ScanContext): Promise<void> {
+  /** Returns whether it has revoked a slot instead, which the next scan finds under its new id. */
+  private async findOrphans(ids: string[], context: ScanContext): Promise<boolean> {
     const holders = new Map<string, "owner" | "adopter" | undefined>();
     for (const id of ids) holders.set(id, await this.lockOrphan(id));
     const needsSlots = ids.some((id) => context.isStarting || holders.get(id) === undefined);
@@ -139,7 +142,9 @@ export class OwnedSlot {
       const delaysMutations =
         (context.isStarting && context.hasMutations) ||
         slots.some((slot) => hasEnded(slot) && slot.mutations.length > 0);
-      if (!(isComplete && isStalled && delaysMutations && this.store.hasTransactions)) return;
+      if (!(isComplete && isStalled && delaysMutations)) return false;
+      const revokeSlot = this.store.revokeSlot?.bind(this.store);
+      if (revokeSlot) return (await Promise.all(blockers.map(({ id }) => revokeSlot(id)))).includes(true);
     }
     this.blockage = undefined;
     for (const slot of slots.filter((slot) => hasEnded(slot) || blockers.includes(slot))) {
@@ -150,6 +155,7 @@ export class OwnedSlot {
       for (const [, text] of mutations)
         this.adoptedMutations.push([context.allocateRequestId(), decodeValue(text)]);
     }
+    return false;
   }
 
   /** Writes `state` and `changes`, and adopts the orphans. Unless it succeeds, the next write must repeat `changes`. */
@@ -170,14 +176,19 @@ export class OwnedSlot {
       changes: allChanges.map(([requestId, mutation]) => [requestId, mutation && encodeValue(mutation)]),
       adoptedSlots: this.orphans,
     };
-    const isCommitted = await this.store.commitWrite(write).catch((error) => {
-      this.hasFailed = true;
+    const recordUncertainChanges = () => {
       for (const [requestId, mutation] of changes)
         if (mutation) this.writtenMutations.set(requestId, mutation);
+    };
+    const result = await this.store.commitWrite(write).catch((error) => {
+      this.hasFailed = true;
+      recordUncertainChanges();
       throw error;
     });
+    const [isCommitted, isRevoked] = [result === true, result === "revoked"];
+    if (isRevoked) recordUncertainChanges();
     const isLost = !isCommitted && (revision === 0 || (await this.readRevision()) !== revision);
-    const lostIds = new Set(isLost && revision > 0 ? this.writtenMutations.keys() : []);
+    const lostIds = new Set(isLost && (revision > 0 || isRevoked) ? this.writtenMutations.keys() : []);
     for (const requestId of lostIds) this.writtenMutations.delete(requestId);
     if (isLost) [this.id, this.revision, this.queuedMs] = [createSessionId(), 0, Infinity];
     if (isLost) this.adoptedIds.clear();

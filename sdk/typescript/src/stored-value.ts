@@ -75,20 +75,24 @@ export interface SlotWrite {
 export interface SlotStore {
   /** Whether `lockSlot` excludes every client of the store, and not only those of this process. */
   readonly hasSharedLocks: boolean;
-  /** Whether `commitWrite` checks the revisions itself, and so may adopt a slot whose lock another client holds. */
-  readonly hasTransactions: boolean;
   /** Resolves with `undefined` if another client holds the lock. */
   lockSlot(id: string, isNew: boolean): Promise<ReleaseLock | undefined>;
   /** As `lockSlot`, for the lock that an adopter takes first. It tells a slot in adoption from one whose client runs. */
   lockAdoption(id: string): Promise<ReleaseLock | undefined>;
+  /**
+   * Gives a slot a new id, whose locks are free, and returns whether it did. A store without this method checks the
+   * revisions in `commitWrite`, and so may adopt a slot whose lock another client holds.
+   */
+  revokeSlot?(id: string): Promise<boolean>;
   listSlotIds(): Promise<string[]>;
   /** Returns those of `ids` that exist. Without `ids`, it returns all slots, imported ones included. */
   readSlots(ids?: string[]): Promise<Slot[]>;
   /**
-   * Applies `write` atomically and durably, or returns `false` if `listExpectedRevisions` does not hold. Without
-   * `hasTransactions`, the caller holds the locks of those slots. A write that rejects may have taken effect.
+   * Applies `write` atomically and durably, or returns `false` if `listExpectedRevisions` does not hold. With
+   * `revokeSlot`, the caller holds the locks of those slots. A write that rejects may have taken effect. So may one that
+   * returns `revoked`, whose slot was revoked or deleted meanwhile.
    */
-  commitWrite(write: SlotWrite): Promise<boolean>;
+  commitWrite(write: SlotWrite): Promise<boolean | "revoked">;
   /** Replaces all slots, also locked and unreadable ones, with the empty slot `header`. */
   replaceSlots(header: SlotHeader): Promise<void>;
 }

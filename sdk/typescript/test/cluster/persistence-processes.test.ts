@@ -18,7 +18,6 @@ import typescript from "typescript";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { ClientStore, FileStorage } from "../../src/node.ts";
 import { hashKey } from "../../src/store-file-locks.ts";
-import { expectKnownIssue } from "../known-issue.ts";
 import { createRange, REPOSITORY_DIRECTORY, WAIT_OPTIONS } from "./local-cluster.ts";
 import { ledgerCluster, listValues, startOfflineProxy } from "./persistence-cluster.ts";
 import type { WorkerConfig, WorkerMessage } from "./persistence-worker.ts";
@@ -100,21 +99,22 @@ test("a frozen process keeps its slot, and blocks no other", async () => {
   expect(owner.messages.state?.results).toEqual([0, 1, 2]);
 });
 
-test("known issue: an offline adopter blocks no later process", async () => {
-  const { urls } = await startOfflineProxy();
-  expect(await startWorker("blocked", { urls, appendCount: 1, ending: "close" }).exit).toBe(0);
-  const adopter = startWorker("blocked", { urls, ledger: "offline", appendCount: 1 });
+test.for(["offline", "frozen"])("an adopter that is %s blocks no later process", async (kind) => {
+  const { proxy, urls } = await startOfflineProxy();
+  const name = `${kind}Adopter`;
+  expect(await startWorker(name, { urls, appendCount: 1, ending: "close" }).exit).toBe(0);
+  const adopter = startWorker(name, { urls, appendCount: 1 });
   await vi.waitUntil(() => adopter.messages.savedCount, WAIT_OPTIONS);
-  const keyDirectory = join(rootDirectory, "blocked", hashKey("worker"));
+  const keyDirectory = join(rootDirectory, name, hashKey("worker"));
   await expect.poll(() => readdirSync(keyDirectory), WAIT_OPTIONS).toHaveLength(1);
-  const later = startWorker("blocked", { ledger: "later", appendCount: 1 });
-  await vi.waitUntil(() => later.messages.savedCount, WAIT_OPTIONS);
-  // A tab takes a stalled adopter's slot after 5 s.
-  await sleep(8_000);
-  const timelyValues = await listValues("later");
-  await adopter.killWorker();
-  await expect.poll(() => listValues("later"), WAIT_OPTIONS).toHaveLength(1);
-  expectKnownIssue(() => expect(timelyValues).toHaveLength(1));
+  if (kind === "frozen") adopter.child.kill("SIGSTOP");
+  startWorker(name, { appendCount: 1 });
+  await expect.poll(() => listValues(name), WAIT_OPTIONS).toEqual([0, 1, 2]);
+  proxy.isRefusing = false;
+  adopter.child.kill("SIGCONT");
+  // It starts a new slot once it has noticed the loss.
+  await expect.poll(() => readdirSync(keyDirectory), WAIT_OPTIONS).toHaveLength(2);
+  expect(await listValues(name)).toEqual([0, 1, 2]);
 });
 
 test.for(["running", "starting"])(

@@ -1,13 +1,11 @@
 // Open bugs of saved state. Each test asserts the right behaviour.
 
-import { mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { describe, expect, onTestFinished, test, vi } from "vitest";
-import { ClientStore, FileStorage } from "../../src/node.ts";
+import { describe, expect, test, vi } from "vitest";
+import { ClientStore } from "../../src/index.ts";
 import { expectKnownIssue } from "../known-issue.ts";
 import { createPosition, Harness, settleCall } from "./harness.ts";
 import {
+  closeClient,
   commitMutations,
   connectAnn,
   createToken,
@@ -16,20 +14,6 @@ import {
   startClient,
   TestStorage,
 } from "./saved-state.ts";
-
-/** Runs the fake timers while the client writes real files. */
-async function waitForSave({ client }: Harness): Promise<void> {
-  const save = client.saveState();
-  const onSettled = vi.fn();
-  save.then(onSettled, onSettled);
-  await vi.waitUntil(() => onSettled.mock.calls.length > 0, { interval: 1, timeout: 30_000 });
-  await save;
-}
-
-async function closeClient(harness: Harness): Promise<void> {
-  harness.client.close();
-  await waitForSave(harness);
-}
 
 describe("known issue", () => {
   test("a listener that closes the client and then applies its event loses no event", async () => {
@@ -56,33 +40,6 @@ describe("known issue", () => {
       if (cursor === createPosition(1).cursor) socket.deliverEvent("feed", 2);
     }
     expectKnownIssue(() => expect(seqs).toEqual([2]));
-  });
-
-  test("a stalled adopter of a FileStorage holds up no later client", { timeout: 120_000 }, async () => {
-    const directory = mkdtempSync(join(tmpdir(), "curlew-adopter-"));
-    onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
-    const startMutation = async (name: string) => {
-      const store = await ClientStore.open(new FileStorage(directory), "key");
-      const harness = new Harness({ token: createToken("ann"), persistence: { store } });
-      settleCall(harness.client.mutate(name, {}, { timeoutMs: Infinity }));
-      await waitForSave(harness);
-      return harness;
-    };
-    await closeClient(await startMutation("orphaned"));
-    // It never connects, so it finishes no adopted mutation.
-    const adopter = await startMutation("stalled");
-    const later = await startMutation("later");
-    const socket = await connectAnn(later);
-    const names: string[] = [];
-    for (let step = 0; step < 16; step++) {
-      await vi.advanceTimersByTimeAsync(500);
-      await waitForSave(later);
-      names.push(...(await commitMutations(socket)).map(({ name }) => name));
-    }
-    expect(later.client.state.status).toBe("connected");
-    await closeClient(later);
-    await closeClient(adopter);
-    expectKnownIssue(() => expect(names).toContain("later"));
   });
 
   test("a mutation of a client that never gets a token does not run as the store's earlier user", async () => {

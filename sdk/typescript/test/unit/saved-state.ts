@@ -60,3 +60,17 @@ export async function readAppState(storage: TestStorage): Promise<unknown> {
 export function createToken(subject: string, iss?: string): string {
   return `header.${Buffer.from(JSON.stringify({ iss, sub: subject })).toString("base64url")}.signature`;
 }
+
+/** Runs the fake timers while the client writes, which may be to real files. */
+export async function waitForSave({ client }: Harness): Promise<void> {
+  const save = client.saveState();
+  const onSettled = vi.fn();
+  save.then(onSettled, onSettled);
+  await vi.waitUntil(() => onSettled.mock.calls.length > 0, { interval: 1, timeout: 30_000 });
+  await save;
+}
+
+export async function closeClient(harness: Harness): Promise<void> {
+  harness.client.close();
+  await waitForSave(harness);
+}

@@ -1,0 +1,131 @@
+// A client of a `FileStorage` that is offline, or frozen in one of its file operations, while a later one waits for it.
+
+import { AsyncLocalStorage } from "node:async_hooks";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { ClientStore, FileStorage } from "../../src/node.ts";
+import { FileStore } from "../../src/store-files.ts";
+import { OwnedSlot } from "../../src/store-slot.ts";
+import { encodeValue, type SavedMutation } from "../../src/stored-value.ts";
+import { Harness, settleCall } from "./harness.ts";
+import { closeClient, commitMutations, connectAnn, createToken, waitForSave } from "./saved-state.ts";
+
+/** Holds a function that is awaited before each file operation of its async context. */
+const operationHooks = new AsyncLocalStorage<() => unknown>();
+
+vi.setConfig({ testTimeout: 300_000 });
+vi.mock("node:fs/promises", async (importOriginal) => {
+  const original = await importOriginal<typeof import("node:fs/promises")>();
+  const addHook =
+    <Arguments extends unknown[], Result>(operation: (...values: Arguments) => Promise<Result>) =>
+    async (...values: Arguments) => {
+      await operationHooks.getStore()?.();
+      return operation(...values);
+    };
+  const open = addHook(async (path: string, flags: string | number, mode?: number) => {
+    const file = await original.open(path, flags, mode);
+    return Object.assign(file, { writeFile: addHook(file.writeFile.bind(file)) });
+  });
+  const { rename, rm, stat } = original;
+  return { ...original, open, rename: addHook(rename), rm: addHook(rm), stat: addHook(stat) };
+});
+
+function createStorage(): FileStorage {
+  const directory = mkdtempSync(join(tmpdir(), "curlew-adopter-"));
+  onTestFinished(() => rmSync(directory, { recursive: true, force: true }));
+  return new FileStorage(directory);
+}
+
+test("a stalled adopter of a FileStorage holds up no later client", async () => {
+  const storage = createStorage();
+  const startMutation = async (name: string) => {
+    const store = await ClientStore.open(storage, "key");
+    const harness = new Harness({ token: createToken("ann"), persistence: { store } });
+    const outcome = settleCall(harness.client.mutate(name, {}, { timeoutMs: Infinity }));
+    await waitForSave(harness);
+    return Object.assign(harness, { outcome });
+  };
+  await closeClient(await startMutation("orphaned"));
+  // It never connects, so it finishes no adopted mutation.
+  const adopter = await startMutation("stalled");
+  const later = await startMutation("later");
+  const socket = await connectAnn(later);
+  const names: string[] = [];
+  for (let step = 0; step < 100 && !names.includes("later"); step++) {
+    socket.deliverFrame({ heartbeat: { timeMs: 0 } });
+    await vi.advanceTimersByTimeAsync(500);
+    await waitForSave(later);
+    names.push(...(await commitMutations(socket)).map(({ name }) => name));
+  }
+  expect(names).toEqual(["orphaned", "stalled", "later"]);
+  await waitForSave(adopter).catch(() => {});
+  expect(await adopter.outcome).toMatchObject({ outcome: "unknown" });
+  await closeClient(later);
+  await closeClient(adopter);
+  expect((await new FileStore(storage, "key").readSlots()).flatMap(({ mutations }) => mutations)).toEqual([]);
+});
+
+const STATE = encodeValue({ rooms: [] });
+
+function createSlot(storage: FileStorage) {
+  const slot = new OwnedSlot(new FileStore(storage, "key"), "key", []);
+  let lastId = -100;
+  const context = { subject: {}, isStarting: true, isConnected: true, hasMutations: true };
+  const scanSlots = () => slot.scanSlots({ ...context, allocateRequestId: () => ++lastId });
+  const saveMutation = (id: number, name: string) => {
+    const body = { kind: "mutation", call: { name, args: {} }, session: "session" } as const;
+    return slot.writeSlot(STATE, new Map<number, SavedMutation>([[id, { id, timeoutMs: 1, body }]]), false);
+  };
+  return { slot, scanSlots, saveMutation, close: () => slot.closeAfter(Promise.resolve()) };
+}
+
+/** Freezes an adopter before its file operation `freezeIndex`, until a later client has saved. Returns whether it froze. */
+async function freezeAdopter(freezeIndex: number): Promise<boolean> {
+  const storage = createStorage();
+  const [orphan, adopter, later] = [createSlot(storage), createSlot(storage), createSlot(storage)];
+  await orphan.saveMutation(1, "orphaned");
+  await orphan.close();
+  let operationCount = 0;
+  const runLaterClient = async () => {
+    await later.scanSlots();
+    await vi.advanceTimersByTimeAsync(5_000);
+    await later.scanSlots();
+    expect(later.slot.isBlocked).toBe(false);
+    expect(await later.saveMutation(1, "later")).toMatchObject({ status: "saved" });
+  };
+  let laterRun: Promise<void> | undefined;
+  const freezeOnce = () => {
+    if (operationCount++ === freezeIndex) laterRun = operationHooks.run(() => {}, runLaterClient);
+    return laterRun;
+  };
+  const confirmedNames = ["orphaned"];
+  await operationHooks.run(freezeOnce, async () => {
+    await adopter.scanSlots();
+    // The first write adopts, and the second is an append.
+    for (const [id, name] of ["first", "second"].entries()) {
+      let result = await adopter.saveMutation(id, name);
+      while (result.status === "refused" && !result.lostIds.has(id))
+        result = await adopter.saveMutation(id, name);
+      if (result.status === "saved") confirmedNames.push(name);
+    }
+  });
+  await laterRun;
+  const slots = await new FileStore(storage, "key").readSlots();
+  const names = slots.flatMap(({ mutations }) =>
+    mutations.map(([, text]) => JSON.parse(text).body.call.name),
+  );
+  expect(names, `operation ${freezeIndex}`).toEqual([...new Set(names)]);
+  expect(names, `operation ${freezeIndex}`).toEqual(
+    expect.arrayContaining(confirmedNames.map((name) => `s${name}`)),
+  );
+  await Promise.all([adopter.close(), later.close()]);
+  return laterRun !== undefined;
+}
+
+test("an adopter that freezes in any file operation blocks no later client, and each mutation is in one slot", async () => {
+  let freezeIndex = 0;
+  while (await freezeAdopter(freezeIndex)) freezeIndex++;
+  expect(freezeIndex).toBeGreaterThan(15);
+});
