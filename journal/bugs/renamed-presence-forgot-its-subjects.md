@@ -20,7 +20,7 @@ the guide always said, and otherwise `onOffline`. Without a replacement the entr
 
 ## What remains
 
-A presence that is dropped for good, or replaced by one for other roles, has no function left to run. Its rows stay as they are, as do those of a dropped task, and `a_subject_of_a_dropped_presence_gets_its_offline_callback` is expected to fail.
+A presence that is dropped for good, or replaced by one for other roles, has no function left to run. Such a deploy [needs a permission](dropped-presence-left-subjects-online.md).
 The replacement is found in the previous application, so a second deploy before the move has committed makes the rename count as a drop.
 
 ## Cost and tests

@@ -11,7 +11,7 @@ use curlew_types::{Auth, CallError, CallResult, Payload, SystemCode};
 
 use super::presence::{PresenceCall, PresenceTracker};
 use crate::LinkId;
-use crate::tests::{START_MS, TestHost, create_call, create_deploy_batch};
+use crate::tests::{START_MS, TestHost, create_call, try_create_deploy_batch};
 
 const DRIVERS: &str = "drivers: { roles: ['driver'], graceMs: 1000 }";
 const COURIERS: &str = "couriers: { roles: ['driver'], graceMs: 1000 }";
@@ -30,6 +30,8 @@ struct Fixture {
     failure: Option<(&'static str, CallError)>,
     failure_count: usize,
     committed_callbacks: Vec<String>,
+    /// That of the next deploys.
+    allow_drop: Vec<String>,
 }
 
 impl Fixture {
@@ -45,6 +47,7 @@ impl Fixture {
             failure: None,
             failure_count: 0,
             committed_callbacks: Vec::new(),
+            allow_drop: vec!["drivers".into()],
         };
         fixture.deploy_presences(&[DRIVERS]);
         fixture
@@ -60,6 +63,10 @@ impl Fixture {
 
     /// Deploys each of `declarations`, which is a name, a colon and the options, and leaves the tracker as it is.
     fn deploy_code(&mut self, declarations: &[&str]) {
+        self.try_deploy_code(declarations).unwrap();
+    }
+
+    fn try_deploy_code(&mut self, declarations: &[&str]) -> Result<(), CallError> {
         let mut source =
             format!("import {{ presence }} from '@curlew/server'; globalThis.n = {};", self.batch_count);
         for (name, options) in declarations.iter().filter_map(|declaration| declaration.split_once(':')) {
@@ -67,9 +74,11 @@ impl Fixture {
                 "export const {name} = presence({{ ...{options}, onOnline() {{}}, onOffline() {{}} }});"
             );
         }
-        let batch = create_deploy_batch(&mut self.state, &source, "", self.batch_count);
+        let batch =
+            try_create_deploy_batch(&mut self.state, &source, "", self.batch_count, &self.allow_drop)?;
         self.state.apply_batch(&batch).unwrap();
         self.batch_count += 1;
+        Ok(())
     }
 
     fn create_request(&mut self) -> Arc<PresenceRequest> {
@@ -472,15 +481,29 @@ fn a_list_that_is_still_arriving_extends_the_grace_period_by_up_to_ten_minutes()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a presence that is dropped for good runs no onOffline")]
 fn a_subject_of_a_dropped_presence_gets_its_offline_callback() {
     let mut fixture = Fixture::with_online_subject();
+    fixture.allow_drop.clear();
+    for declarations in [&[][..], &["merchants: { roles: ['merchant'] }"]] {
+        let message = fixture.try_deploy_code(declarations).unwrap_err().message;
+        assert!(message.contains("--allow-drop drivers"), "{message}");
+    }
+    fixture.deploy_presences(&["drivers: { roles: ['nobody'] }"]);
+    fixture.connect_subject(1, "ann");
+    assert_eq!(fixture.run_tracker(120), ["drivers.onOffline"]);
     fixture.deploy_presences(&[]);
-    assert_eq!(
-        fixture.run_tracker(120),
-        ["drivers.onOffline"],
-        "known issue: a presence that is dropped for good runs no onOffline"
-    );
+}
+
+#[test]
+fn only_the_drop_of_a_presence_with_subjects_and_no_successor_needs_permission() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.allow_drop.clear();
+    fixture.deploy_presences(&[DRIVERS, COURIERS]);
+    assert!(fixture.try_deploy_code(&[COURIERS]).is_err());
+    fixture.deploy_presences(&[DRIVERS]);
+    fixture.deploy_presences(&[COURIERS]);
+    assert_eq!(fixture.run_tracker(1), NO_CALLS);
+    assert!(fixture.try_deploy_code(&[]).is_err(), "an undetermined subject is owed a callback too");
 }
 
 #[test]

@@ -310,6 +310,17 @@ pub(crate) fn create_deploy_batch(
     code_prefix: &str,
     call_id: u64,
 ) -> Vec<u8> {
+    try_create_deploy_batch(state, source, code_prefix, call_id, &[]).unwrap()
+}
+
+/// Like [`create_deploy_batch`], and returns the error of a refused deploy.
+pub(crate) fn try_create_deploy_batch(
+    state: &mut State,
+    source: &str,
+    code_prefix: &str,
+    call_id: u64,
+    allow_drop: &[String],
+) -> Result<Vec<u8>, curlew_types::CallError> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("app.ts"), source).unwrap();
     let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
@@ -318,8 +329,8 @@ pub(crate) fn create_deploy_batch(
 
     let code = format!("{code_prefix}{}", bundle.code);
     let mut overlay = Overlay::new(state.publish());
-    let deploy = overlay.prepare_deploy(manifest, &[]).unwrap();
+    let deploy = overlay.prepare_deploy(manifest, allow_drop)?;
     let origin = create_call("$deploy", call_id.into()).to_origin();
     overlay.commit_deploy(START_MS, origin, &deploy, &code, &bundle.source_map, Payload::NULL);
-    overlay.take_batch(BatchId { number: call_id + 1, ..BatchId::default() }).unwrap().bytes
+    Ok(overlay.take_batch(BatchId { number: call_id + 1, ..BatchId::default() }).unwrap().bytes)
 }

@@ -37,6 +37,7 @@ use crate::encoding::{decode_value, encode_value, split_numbered_key};
 use crate::pauses::{check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks};
 use crate::rows::{delete_serial, get_index_tree, get_table_tree, initialize_serial};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
+use crate::transaction::check_dropped_presences;
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
 
 /// The keys of `BUNDLE_TREE`. The staged ones exist only while a deploy is in progress.
@@ -92,11 +93,12 @@ impl Overlay {
         manifest: Manifest,
         allow_drop: &[String],
     ) -> Result<PreparedDeploy, CallError> {
-        self.prepare_plan(|| Ok(plan_deploy(self.base().catalog(), manifest, allow_drop)?))
+        self.prepare_plan(allow_drop, || Ok(plan_deploy(self.base().catalog(), manifest, allow_drop)?))
     }
 
     fn prepare_plan(
         &self,
+        allow_drop: &[String],
         create_plan: impl FnOnce() -> Result<DeployPlan, CallError>,
     ) -> Result<PreparedDeploy, CallError> {
         let (store, current) = (self.base().store(), self.base().catalog());
@@ -126,6 +128,8 @@ impl Overlay {
         self.check_claimed_attempts(&plan)?;
         self.check_tasks(&plan, max_row_count as usize)?;
         let backfill_row_count = jobs.iter().map(|job| store.get_tree(job.get_tree_id()).len() as u64).sum();
+        check_dropped_presences(store, (current, &plan.catalog), allow_drop, backfill_row_count > 0)
+            .map_err(refuse_deploy)?;
         Ok(PreparedDeploy { plan, backfill_row_count, jobs, checked_seq: self.last_seq() })
     }
 

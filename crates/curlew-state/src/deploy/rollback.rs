@@ -67,7 +67,9 @@ impl Overlay {
         {
             dropped_names.push(name);
         }
-        let prepare = |allow_drop: &[String]| self.prepare_plan(|| plan(allow_drop).map_err(explain_refusal));
+        let prepare = |allow_drop: &[String]| {
+            self.prepare_plan(allow_drop, || plan(allow_drop).map_err(explain_refusal))
+        };
         match prepare(&dropped_names)? {
             // An empty table can get rows during a backfill.
             deploy if deploy.backfill_row_count > 0 && dropped_names.len() > allow_drop.len() => {

@@ -62,6 +62,38 @@ fn list_successors(previous: &Catalog, current: &Catalog, name: &str) -> Vec<Nam
     candidates.into_iter().map(|(name, _)| name.clone()).collect()
 }
 
+/// Refuses a deploy of `new` that leaves subjects without the `onOffline` that they are owed, unless `allow_drop` names
+/// their presence. With `has_backfill`, subjects can still go online before the deploy ends.
+pub(crate) fn check_dropped_presences(
+    store: &impl ReadStore,
+    (current, new): (&Catalog, &Catalog),
+    allow_drop: &[String],
+    has_backfill: bool,
+) -> Result<(), String> {
+    for (name, _) in current.list_presences().filter(|(name, _)| new.get_presence(name).is_none()) {
+        let prefix = build_subject_key(name, "");
+        let has_subjects = !TABLE
+            .list_entries(store, &prefix, 1, |key, _| key.starts_with(&prefix).then_some(()))
+            .is_empty();
+        if (has_subjects || has_backfill)
+            && list_successors(current, new, name).is_empty()
+            && !allow_drop.iter().any(|allowed| **allowed == **name)
+        {
+            let subjects = if has_subjects {
+                "its online subjects"
+            } else {
+                "subjects that connect during the backfill"
+            };
+            return Err(format!(
+                "the presence {name} is no longer declared, so {subjects} would get no onOffline; first deploy it with a role \
+                 that no token has and wait until they are offline, then drop it in a deploy without a backfill, or to leave \
+                 their rows as they are, deploy with --allow-drop {name}"
+            ));
+        }
+    }
+    Ok(())
+}
+
 impl Transaction<'_> {
     /// Stores a subject's state, and returns whether that changed it.
     pub fn set_presence(&mut self, change: &PresenceArguments) -> Result<bool, CallError> {

@@ -154,3 +154,27 @@ fn defaults_must_not_multiply_the_catalog_past_its_limit() {
         "with their defaults",
     );
 }
+
+#[test]
+fn a_deploy_with_a_backfill_drops_a_presence_only_with_permission() {
+    let (mut fixture, mut manifest) = (
+        Fixture::with_config(curlew_state::StateConfig {
+            backfill_rows_per_record: 1,
+            ..curlew_state::StateConfig::default()
+        }),
+        create_manifest(),
+    );
+    manifest["integrations"] = json!([["drivers", { "presence": {} }]]);
+    fixture.deploy(manifest, &[]).unwrap();
+    for _ in 0..3 {
+        fixture
+            .execute(|transaction| {
+                crate::tasks::schedule_task(transaction, curlew_state::ScheduleOptions::default())
+            })
+            .unwrap();
+    }
+    let manifest = change_manifest("/tasks", json!([]));
+    let message = fixture.deploy(manifest.clone(), &["expire"]).unwrap_err().message;
+    assert!(message.contains("--allow-drop drivers"), "{message}");
+    fixture.deploy(manifest, &["expire", "drivers"]).unwrap();
+}

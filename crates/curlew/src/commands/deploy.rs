@@ -43,7 +43,7 @@ pub struct Options {
     /// Print the changes, and those that can break clients, without making them
     #[arg(long)]
     dry_run: bool,
-    /// Allow dropping the data of a table, a TABLE.FIELD, a task or an ACTION.started; repeat it for several
+    /// Allow dropping the data of a table, a TABLE.FIELD, a task, an ACTION.started or a presence; repeat it for several
     #[arg(long, value_name = "NAME")]
     allow_drop: Vec<String>,
     /// How long to wait for a rolling upgrade to be finalized or reverted
