@@ -142,7 +142,9 @@ impl WatchWorker {
             (Ok(Err(_)), _) if job.key.scope == Scope::Access && is_time_unconfirmed => {
                 Outcome::UnconfirmedRefusal
             }
-            (Ok(Err(error)), _) if job.key.scope == Scope::Access => Outcome::Refused(error),
+            (Ok(Err(error)), _) if job.key.scope == Scope::Access => {
+                Outcome::Refused(convert_to_refusal(error))
+            }
             (Ok(result), Some(previous)) if result == *previous => Outcome::Unchanged,
             (Ok(Ok(value)), Some(Ok(previous))) => {
                 Outcome::Changed(Ok(value.clone()), create_patch(previous, &value))
@@ -152,6 +154,18 @@ impl WatchWorker {
         let (job, run_time) = (Arc::clone(job), Duration::ZERO);
         Some(Box::new(Run { job, round: *round, time_ms, run_time, reads, outcome, is_volatile }))
     }
+}
+
+/// Gives the `error` of an access function a code that ends a watch. With its own, a client would await a later result.
+fn convert_to_refusal(error: CallError) -> CallError {
+    let code = match error.system_code() {
+        Some(SystemCode::AccessDenied) => return error,
+        // A timeout is no verdict, and clients watch again after this code.
+        Some(SystemCode::TimeLimitExceeded) => SystemCode::Unavailable,
+        _ => SystemCode::AccessDenied,
+    };
+    let refusal = CallError::system(code, format!("the access function failed with {error}"));
+    CallError { data: error.data, admin_message: error.admin_message, ..refusal }
 }
 
 impl StateMachine for WatchWorker {

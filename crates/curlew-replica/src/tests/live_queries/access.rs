@@ -136,3 +136,25 @@ fn a_lease_ends_a_watch_only_after_a_barrier_has_excluded_its_extension() {
     node.run_for(1_300);
     assert_eq!(node.get_result(watch), json!({ "ended": "access_denied" }));
 }
+
+#[test]
+fn an_access_function_that_fails_ends_its_watch_with_a_code_that_ends_watches() {
+    for (statement, expected_code) in [
+        ("ctx.db.get(jobs, 2).size", "access_denied"),
+        (r#"throw new AppError("not_owner", "another owner")"#, "access_denied"),
+        ("for (console.log(2_000); ; )", "unavailable"),
+    ] {
+        let mut node = start_node();
+        node.deploy(&format!(
+            "{APPLICATION} export const readGuarded = query({{
+              access(ctx) {{ if (getSize(ctx, 1) > 0) {statement}; return true; }},
+              handler: () => 1,
+            }});"
+        ));
+        let watch = node.watch("ann", "readGuarded", json!({}));
+        assert_eq!(node.get_result(watch), json!(1));
+        put_job(&mut node, 1, "open", 1);
+        node.run_for(10_000);
+        assert_eq!(node.get_result(watch), json!({ "ended": expected_code }), "{statement}");
+    }
+}

@@ -1,0 +1,13 @@
+# An access function that threw ended a watch with a handler's code
+
+**Found by** an independent model tester of the clients. A watched query's access function threw while a row was missing. The watch ended with `procedure_failed`, which the manual
+describes as an error after which the query stays watched. No result followed.
+
+**Cause.** The watch worker passed the function's own error on as the refusal. An `AppError` and a timeout took the same path.
+
+**The fix.** The watch ends with `access_denied`, whose message has the thrown code and message, and which keeps an `AppError`'s data. After a timeout it ends with `unavailable`, so
+the clients watch again: a paused machine must not end a watch for good. Keeping the watch was rejected, because a function that throws refuses access to a room too.
+
+**Cost.** A client that matched the code of an `AppError` from a watched query's access function now gets `access_denied`. A plain call still gets the thrown error.
+
+**Test.** `an_access_function_that_fails_ends_its_watch_with_a_code_that_ends_watches`.
