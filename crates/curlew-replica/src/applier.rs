@@ -32,6 +32,8 @@ pub enum ApplierInput {
     PinVersion,
     /// The trees whose written keys the router needs, until the state is replaced.
     WatchTrees(TreeSet),
+    /// A restricted link has opened. See [`State::set_keeping_recent_events`].
+    KeepRecentEvents,
     /// Replaces the state.
     ReplaceState(Replacement),
     /// The router has let go of the state that is to be replaced.
@@ -53,6 +55,8 @@ pub struct Applier {
     replacement: Option<Replacement>,
     /// Whether applying has stopped because old versions pin too much memory.
     is_paused: bool,
+    /// Whether it has got [`ApplierInput::KeepRecentEvents`], which also applies to later states and epochs.
+    keeps_recent_events: bool,
 }
 
 /// Applies the first entry of an epoch, with which `applied` ends.
@@ -90,6 +94,7 @@ impl Applier {
             entries: VecDeque::new(),
             is_executor_subscribed: false,
             replacement: None,
+            keeps_recent_events: false,
             is_paused: false,
         }
     }
@@ -144,6 +149,7 @@ impl Applier {
         // A malformed entry ends the group, and is reported when it comes first.
         let following = (candidates.iter())
             .map_while(|(bytes, batch)| batch.get_or_init(|| Batch::decompress(bytes)).as_ref().ok());
+        self.state.set_keeping_recent_events(self.keeps_recent_events);
         let batch_count = self.state.apply_batches(&first, following, records)?;
         self.entries
             .drain(..batch_count.saturating_sub(1))
@@ -240,6 +246,7 @@ impl StateMachine for Applier {
                 )));
             }
             ApplierInput::WatchTrees(trees) => self.state.watch_trees(trees),
+            ApplierInput::KeepRecentEvents => self.keeps_recent_events = true,
             ApplierInput::ReplaceState(replacement) => {
                 self.entries.clear();
                 self.replacement = Some(replacement);

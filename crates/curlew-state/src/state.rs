@@ -90,6 +90,12 @@ impl State {
         self.is_keeping_up = is_keeping_up;
     }
 
+    /// Says whether the events of the last few seconds may exceed the history's limit, until the next epoch. A paused room
+    /// of a restricted link continues from the history, which otherwise may evict a hot room's events as they arrive.
+    pub fn set_keeping_recent_events(&mut self, keeps_recent_events: bool) {
+        self.history.keeps_recent_events = keeps_recent_events;
+    }
+
     /// Sets the result of [`Version::get_lineage`] for later versions.
     pub fn set_lineage(&mut self, lineage: Lineage) {
         self.lineage = Arc::new(lineage);

@@ -555,6 +555,7 @@ impl StateMachine for Router {
                 self.send_shapes(link, outbox);
             }
             RouterInput::LinkRestricted(link) => {
+                outbox.push(Output::Applier(ApplierInput::KeepRecentEvents));
                 self.streams.restrict_link(link);
                 self.require_permits(outbox);
             }

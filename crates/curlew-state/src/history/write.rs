@@ -20,6 +20,12 @@ const INITIAL_SEGMENT_BYTES: usize = 16 << 10;
 const EXPIRY_DELAY_DIVISOR: u64 = 256;
 /// With this many markers, the oldest events leave instead of a hot room's. A page reads all markers.
 const MAX_MARKER_COUNT: usize = 4096;
+/// How long [`History::keeps_recent_events`] exempts an event from the size limit. It covers a repeated access check.
+const RECENT_EVENT_AGE_MS: u64 = 5_000;
+/// The exempt events take at most the size limit divided by this, and [`MAX_RECENT_BYTES`].
+const RECENT_SHARE_DIVISOR: usize = 4;
+/// What a live stream can hold: its window, and the events of one call.
+const MAX_RECENT_BYTES: usize = 24 << 20;
 
 /// The history and its one writer.
 #[derive(Default)]
@@ -37,6 +43,8 @@ pub(crate) struct History {
     published: Arc<Mutex<Contents>>,
     /// Whether `published` has other segments or gaps.
     has_changed: bool,
+    /// Whether the newest segments are exempt from the size limit, so that a hot room does not lose them.
+    pub(crate) keeps_recent_events: bool,
 }
 
 impl History {
@@ -124,15 +132,36 @@ impl History {
         Some(time_ms.saturating_add(retention_ms))
     }
 
-    /// Removes the events that are `retention_ms` old at `time_ms`, and then enough to leave at most `max_bytes`.
+    /// Returns the number and the size of the newest closed segments that are exempt from `max_bytes` at `time_ms`.
+    fn measure_recent_segments(&self, time_ms: u64, max_bytes: usize) -> (usize, usize) {
+        if !self.keeps_recent_events || self.size_bytes <= max_bytes {
+            return (0, 0);
+        }
+        let max_recent_bytes = (max_bytes / RECENT_SHARE_DIVISOR).min(MAX_RECENT_BYTES);
+        let (mut segment_count, mut size_bytes) = (0, 0);
+        for segment in self.closed_segments.iter().rev() {
+            if segment.last_time_ms().saturating_add(RECENT_EVENT_AGE_MS) <= time_ms
+                || size_bytes + segment.size_bytes() > max_recent_bytes
+            {
+                break;
+            }
+            (segment_count, size_bytes) = (segment_count + 1, size_bytes + segment.size_bytes());
+        }
+        (segment_count, size_bytes)
+    }
+
+    /// Removes the events that are `retention_ms` old at `time_ms`, and then enough to leave at most `max_bytes` besides
+    /// the exempt segments.
     pub(crate) fn enforce_limits(&mut self, time_ms: u64, retention_ms: u64, max_bytes: usize) {
         if self.compute_expiry_ms(retention_ms).is_some_and(|expiry_ms| expiry_ms <= time_ms) {
             self.expire_events(|_, event_ms| event_ms.saturating_add(retention_ms) <= time_ms);
         }
         // A lowered limit must not make one batch copy the whole history.
         let mut eviction_budget_bytes = 16 * MAX_SEGMENT_BYTES;
-        while self.size_bytes > max_bytes {
-            match (eviction_budget_bytes > 0).then(|| self.evict_hot_rooms(max_bytes)).flatten() {
+        let (recent_count, recent_bytes) = self.measure_recent_segments(time_ms, max_bytes);
+        while self.size_bytes > max_bytes + recent_bytes {
+            match (eviction_budget_bytes > 0).then(|| self.evict_hot_rooms(max_bytes, recent_count)).flatten()
+            {
                 Some(read_bytes) => eviction_budget_bytes = eviction_budget_bytes.saturating_sub(read_bytes),
                 None => self.remove_oldest_segment(),
             }
@@ -186,8 +215,9 @@ impl History {
     }
 
     /// Removes the largest rooms from the oldest segment of which they have a large part, and returns that segment's size.
-    /// Returns `None` if no rooms are large enough, or if there may be too many markers.
-    fn evict_hot_rooms(&mut self, max_bytes: usize) -> Option<usize> {
+    /// Returns `None` if no rooms are large enough, or if there may be too many markers. The newest `recent_count` closed
+    /// segments stay whole.
+    fn evict_hot_rooms(&mut self, max_bytes: usize, recent_count: usize) -> Option<usize> {
         let mut victims = self.room_sizes.select_victims(self.size_bytes, max_bytes);
         if victims.is_empty() {
             victims = select_flooding_rooms(
@@ -199,7 +229,8 @@ impl History {
             return None;
         }
         let is_victim = |room_hash| victims.binary_search(&room_hash).is_ok();
-        let index = self.closed_segments.iter().position(|segment| {
+        let candidate_count = self.closed_segments.len().saturating_sub(recent_count);
+        let index = self.closed_segments.range(..candidate_count).position(|segment| {
             let samples = segment.samples().iter().filter(|sample| is_victim(sample.0));
             samples.map(|sample| sample.1).sum::<usize>() > segment.size_bytes() / (2 * EVICTED_SHARE_DIVISOR)
         })?;

@@ -337,6 +337,36 @@ fn flood_into_a_full_history_evicts_under_a_hundredth_of_the_other_rooms_events(
 }
 
 #[test]
+fn the_recent_events_of_a_flood_exceed_the_limit_within_bounds_and_displace_no_other_room() {
+    const MAX_BYTES: u64 = 4 << 20;
+    let mut fixture =
+        Fixture::with_config(StateConfig { max_history_bytes: MAX_BYTES, ..Default::default() });
+    emit_beside_hot_room(&mut fixture, 3_500, 0);
+    let count_quiet_events =
+        |version: Version| read_all(&version).events.iter().filter(|event| &*event.room != "zone:0").count();
+    let full_count = count_quiet_events(fixture.drain());
+    fixture.state.set_keeping_recent_events(true);
+    // The flood emits about 125 KB a second at first, and then all at once.
+    for delay_ms in [1_000, 0] {
+        for _ in 0..30 {
+            let after = fixture.drain().cursor().position;
+            for _ in 0..2 {
+                fixture.time_ms += delay_ms;
+                emit_beside_hot_room(&mut fixture, 1, 1_000);
+            }
+            let version = fixture.drain();
+            let page = read_room(&version, "zone:0", after);
+            assert_eq!((page.gaps, page.events.len()), (Vec::new(), 2_000));
+            assert!(version.history_bytes() <= MAX_BYTES / 4 * 5);
+            assert!(count_quiet_events(version) > full_count / 100 * 99);
+        }
+    }
+    fixture.time_ms += 5_000;
+    emit_beside_hot_room(&mut fixture, 1, 0);
+    assert!(fixture.drain().history_bytes() <= MAX_BYTES);
+}
+
+#[test]
 fn event_hashes_match_for_histories_of_different_lengths_and_differ_for_a_changed_event() {
     const HISTORY_TREE: u32 = 9;
     let [short, long] = [100_000, 1_000_000].map(|max_history_bytes| {

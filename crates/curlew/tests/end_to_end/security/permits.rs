@@ -157,6 +157,32 @@ fn the_listeners_of_one_room_share_one_copy_of_each_event() {
     assert_eq!(link.take_stream_texts(&admin), ["missing", "live"]);
 }
 
+#[test]
+fn a_paused_room_that_floods_a_full_history_loses_no_event() {
+    // The history has 16 MiB, so a room is large from 64 KiB on.
+    let cluster = {
+        let node_arguments = vec!["--memory-limit=256MiB".into()];
+        LocalCluster::start(ClusterConfig {
+            timeout: TIMEOUT,
+            node_arguments,
+            ..ClusterConfig::new(BINARY, 1)
+        })
+        .unwrap()
+    };
+    cluster.deploy(create_application(SOURCE).path()).unwrap();
+    let (admin, token) = (create_caller(&cluster, "root", "admin"), cluster.mint_token("ann", &[]).unwrap());
+    let mut link = Link::open(&cluster, post_for_cursor(&admin, "lobby"), &["team"]);
+    let text = "x".repeat(20_000);
+    for call_index in 0..12 {
+        let rooms = Vec::from_iter((0..100).map(|index| format!("own:{call_index}-{index}")));
+        admin.call("post", json!({"addresses": rooms, "text": text}));
+    }
+    link.start = post_for_cursor(&admin, "lobby");
+    post_message(&admin, &["team"; 12], &text);
+    link.check_access(&token, "team", link.start.position);
+    assert_eq!(link.take_stream_texts(&admin).len(), 12);
+}
+
 /// Checks that a link gets the events of `room` with `token` until `end_access` runs, and then only `last_texts`.
 fn check_end_of_access(
     (cluster, admin): &(LocalCluster, Caller),
