@@ -1,5 +1,6 @@
 //! Runs rooms' access rules on a query worker, and records what they read.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ const SHARED_JOB_TIME_LIMIT: Duration = Duration::from_millis(5);
 /// How long a resume runs a rule on an earlier state. Two such runs, [`GRANT_SEARCH_TIME_LIMIT`] and a whole call fit
 /// a request's time limit, so a resume of one room cannot fail because of an earlier state.
 const PAST_STATE_TIME_LIMIT: Duration = Duration::from_millis(150);
-/// How long a resume starts further runs for one room after its first refusal.
+/// How long a resume starts further runs for one room after the first.
 const GRANT_SEARCH_TIME_LIMIT: Duration = Duration::from_millis(150);
 
 /// Evaluates access rules on one version.
@@ -78,43 +79,51 @@ impl RuleEvaluator<'_> {
         rooms: impl Iterator<Item = &'r RoomAddress>,
         after: Position,
     ) -> Result<Vec<(RoomAddress, Seq)>, CallError> {
-        let (version, mut grants, mut slow_room_names) = (self.version, Vec::new(), Vec::new());
         // The state before a record and the one after it each permit its events.
         let first_seq = if after.is_record_end() { after.seq.0 } else { after.seq.0.saturating_sub(1) };
-        let first_seq = first_seq.max(version.get_earliest_past_seq().0);
+        let first_seq = first_seq.max(self.version.get_earliest_past_seq().0);
+        let (mut grants, mut first_seqs) = (Vec::new(), BTreeMap::new());
         for room in rooms {
-            if slow_room_names.contains(&get_room_name(room)) {
-                continue;
-            }
-            let (mut candidates, mut has_refusal) = (first_seq..version.seq().0, false);
-            let mut deadline = Duration::MAX;
-            // Most callers have had access all along, so the search starts at the first state.
-            while !candidates.is_empty() && (!has_refusal || self.interpreter.read_clock() < deadline) {
-                let seq =
-                    if has_refusal { candidates.start.midpoint(candidates.end) } else { candidates.start };
-                let run_rule = |transaction: &mut Transaction<'_>| {
-                    self.run_rule(transaction, auth, room, PAST_STATE_TIME_LIMIT)
-                };
-                match version.read_past_state(Seq(seq), run_rule) {
-                    Some(Err(error)) if is_overloaded(&error) => return Err(error),
-                    Some(Err(error)) if is_timeout(&error) => {
-                        slow_room_names.extend((!has_refusal).then(|| get_room_name(room)));
-                        break;
-                    }
-                    Some(Err(_)) => {
-                        (candidates.start, has_refusal) = (seq + 1, true);
-                        deadline = deadline.min(self.interpreter.read_clock() + GRANT_SEARCH_TIME_LIMIT);
-                    }
-                    Some(Ok(())) | None => candidates.end = seq,
-                }
-            }
-            // An unfinished search hides the events of all remaining candidates.
-            let refused_seq = has_refusal.then(|| Seq(candidates.end - 1));
+            let first_seq = first_seqs.entry(get_room_name(room)).or_insert(first_seq);
+            let refused_seq = self.find_last_refusal(auth, room, first_seq)?;
             grants.extend(
                 refused_seq.filter(|seq| Position::end_of(*seq) > after).map(|seq| (room.clone(), seq)),
             );
         }
         Ok(grants)
+    }
+
+    /// Bisects the states from `first_seq` on for the first on which `room` allows `auth`. Returns the record before it,
+    /// if an earlier state refuses. A timeout moves `first_seq` past the states of the application that caused it.
+    fn find_last_refusal(
+        &mut self,
+        auth: &Auth,
+        room: &str,
+        first_seq: &mut u64,
+    ) -> Result<Option<Seq>, CallError> {
+        let (mut candidates, mut has_refusal) = (*first_seq..self.version.seq().0, false);
+        let mut deadline = Duration::MAX;
+        while !candidates.is_empty() && self.interpreter.read_clock() < deadline {
+            // Most callers have had access all along, so the search starts at the first state.
+            let is_first = deadline == Duration::MAX;
+            let seq = if is_first { candidates.start } else { candidates.start.midpoint(candidates.end) };
+            match self.run_past_rule(Seq(seq), auth, room, PAST_STATE_TIME_LIMIT) {
+                Some(Ok(())) => candidates.end = seq,
+                Some(Err(error)) if is_overloaded(&error) => return Err(error),
+                Some(Err(error)) if is_timeout(&error) && has_refusal => break,
+                Some(Err(error)) if is_timeout(&error) => {
+                    let deploy_seq = self.version.find_past_deploy_seq().filter(|deploy| deploy.0 > seq);
+                    *first_seq = deploy_seq.unwrap_or(self.version.seq()).0;
+                    candidates.start = *first_seq;
+                }
+                Some(Err(_)) => (candidates.start, has_refusal) = (seq + 1, true),
+                // The node forgets the earliest states first, so it may know a later one.
+                None => candidates.start = seq + 1,
+            }
+            deadline = deadline.min(self.interpreter.read_clock() + GRANT_SEARCH_TIME_LIMIT);
+        }
+        // An unfinished search hides the events of all remaining candidates.
+        Ok(has_refusal.then(|| Seq(candidates.end - 1)))
     }
 
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.
@@ -150,10 +159,7 @@ impl RuleEvaluator<'_> {
             }
             let seq = Seq(if is_new { candidates.start } else { candidates.start.midpoint(candidates.end) });
             is_new = false;
-            let run_rule = |transaction: &mut Transaction<'_>| {
-                self.run_rule(transaction, &check.auth, &check.room, Duration::MAX)
-            };
-            match version.read_past_state(seq, run_rule) {
+            match self.run_past_rule(seq, &check.auth, &check.room, Duration::MAX) {
                 Some(Ok(())) => (candidates.start, *through) = (seq.next().0, Position::end_of(seq.next())),
                 Some(Err(error)) if is_overloaded(&error) => return Err(error),
                 Some(Err(error)) if !is_timeout(&error) => {
@@ -168,11 +174,29 @@ impl RuleEvaluator<'_> {
 
     /// Returns whether the listener of `check` is known to have had access before record `seq`.
     fn was_allowed(&mut self, check: &AccessCheck, seq: Seq, time_limit: Duration) -> bool {
-        let (version, has_time) = (self.version, self.interpreter.has_time_for_call());
+        let previous_seq = Seq(seq.0.saturating_sub(1));
+        self.interpreter.has_time_for_call()
+            && self.run_past_rule(previous_seq, &check.auth, &check.room, time_limit) == Some(Ok(()))
+    }
+
+    /// Returns the verdict on the state after the earlier record `seq`, or `None` if that state is unknown, or if its
+    /// access function needs a bundle that would evict the current one.
+    fn run_past_rule(
+        &mut self,
+        seq: Seq,
+        auth: &Auth,
+        address: &str,
+        time_limit: Duration,
+    ) -> Option<Result<(), CallError>> {
+        let version = self.version;
         let run_rule = |transaction: &mut Transaction<'_>| {
-            self.run_rule(transaction, &check.auth, &check.room, time_limit)
+            let would_evict = self.interpreter.would_evict_application(transaction, version)
+                && (transaction.catalog().parse_room_address(address)).is_ok_and(|(room, _)| {
+                    room.access.check(auth, address) == Ok(AccessDecision::RunFunction)
+                });
+            (!would_evict).then(|| self.run_rule(transaction, auth, address, time_limit))
         };
-        has_time && version.read_past_state(Seq(seq.0.saturating_sub(1)), run_rule) == Some(Ok(()))
+        version.read_past_state(seq, run_rule).flatten()
     }
 
     fn run_rule(

@@ -34,6 +34,8 @@ pub struct Interpreter {
     /// The most recently loaded one is first.
     applications: Vec<Engines>,
     top_level_budget: Arc<TopLevelBudget>,
+    /// The hashes of the last loaded bundles that did not fit beside another. The most recently loaded one is first.
+    large_bundle_hashes: Vec<u128>,
     /// The last described bundle and its hash. Writes wait while a leader runs a top level, so it runs it once.
     described: Option<(u128, EvaluatedBundle)>,
     /// No call runs past it. It is `Duration::MAX` outside [`Self::run_with_shared_limit`].
@@ -58,6 +60,7 @@ impl Interpreter {
             },
             applications: Vec::new(),
             top_level_budget: TopLevelBudget::new(usize::MAX, usize::MAX),
+            large_bundle_hashes: Vec::new(),
             described: None,
             shared_deadline: Duration::MAX,
             time_limit: CALL_TIME_LIMIT,
@@ -162,6 +165,16 @@ impl Interpreter {
             .map_or(Ok(()), |bundle| self.find_application(bundle, version.catalog()).map(drop))?;
         self.unload_overflow();
         Ok(())
+    }
+
+    /// Returns whether the applications of `transaction` and `version` are known to evict each other. Calls that alternate
+    /// between them would each run a top level.
+    pub fn would_evict_application(&self, transaction: &Transaction<'_>, version: &Version) -> bool {
+        let (Some(bundle), Some(current)) = (transaction.bundle(), version.bundle()) else { return false };
+        let (catalog, current_catalog) = (transaction.catalog(), version.catalog());
+        self.large_bundle_hashes.iter().any(|hash| [bundle.hash, current.hash].contains(hash))
+            && (bundle.hash != current.hash
+                || !(Arc::ptr_eq(catalog, current_catalog) || catalog.has_same_declarations(current_catalog)))
     }
 
     /// Runs the access function of `procedure` unless the caller is an admin, then its handler, and checks the
@@ -392,7 +405,12 @@ impl Interpreter {
         self.shared_deadline =
             self.shared_deadline.saturating_add(self.services.host.read_clock().saturating_sub(started_at));
         let application = application?;
-        self.applications.retain(|_| application.permit.fits_half_share());
+        self.large_bundle_hashes.retain(|hash| *hash != bundle.hash);
+        if !application.permit.fits_half_share() {
+            self.applications.clear();
+            self.large_bundle_hashes.truncate(MAX_LOADED_BUNDLES - 1);
+            self.large_bundle_hashes.insert(0, bundle.hash);
+        }
         self.applications.insert(0, application);
         Ok(0)
     }

@@ -275,6 +275,11 @@ impl Version {
         self.0.undo_log.get_start_seq().unwrap_or(self.seq())
     }
 
+    /// Returns the deploy before which [`Self::read_past_state`] has another application, if any. It may follow this version.
+    pub fn find_past_deploy_seq(&self) -> Option<Seq> {
+        self.0.undo_log.find_deploy_seq()
+    }
+
     /// Runs `read` on the application, rows and keyed tasks after the earlier record `seq`, at the time of the next
     /// record. Returns `None` if the node no longer knows that state, or the part of it that was read. Rows and tasks
     /// are known only while the application has a room with an access function.

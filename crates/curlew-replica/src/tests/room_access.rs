@@ -7,6 +7,7 @@ use std::time::Duration;
 use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId, WithdrawalSearch};
 use curlew_protocol::link::LinkResponse;
 use curlew_queue::Share;
+use curlew_script::TopLevelBudget;
 use curlew_state::{State, StateConfig, Version};
 use curlew_types::{Auth, Position};
 
@@ -167,4 +168,40 @@ fn a_slow_rule_runs_only_briefly_beside_other_callers_checks() {
     let results = job.run(&mut evaluator, &mut Default::default()).results;
     assert!(matches!(results[..], [(_, Err(AccessVerdict::Failed)), (_, Ok(_))]));
     assert_eq!(clock.get(), Duration::from_millis(100), "the whole rule takes 900 ms");
+}
+
+#[test]
+fn a_rule_of_the_previous_bundle_runs_only_if_both_bundles_fit() {
+    // Each run of a top level takes 100 ms. Only the previous rule refuses.
+    let create_source = |is_allowed: bool| {
+        format!(
+            r#"import {{ room }} from "@curlew/server";
+            console.log("slow");
+            export const team = room({{ key: null, access: () => {is_allowed} }});"#
+        )
+    };
+    let mut state = State::new();
+    state.set_epoch(EPOCH, StateConfig::default());
+    let mut state = deploy_source(state, &create_source(false), "", 0);
+    let after = Position { seq: state.publish().seq(), index: 0 };
+    let version = deploy_source(state, &create_source(true), "", 1).publish();
+    let (auth, rooms) = (Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS }, ["team".into()]);
+    for (share_bytes, expected_load_count, expected_grant_count) in [(usize::MAX, 2, 1), (1, 1, 0)] {
+        let clock = Rc::default();
+        let interpreter = Rc::into_inner(create_interpreter(Rc::clone(&clock))).unwrap().into_inner();
+        let mut evaluator = RuleEvaluator {
+            version: &version,
+            time_ms: START_MS,
+            interpreter: &mut interpreter.with_top_level_budget(TopLevelBudget::new(share_bytes, usize::MAX)),
+            random: &mut rand::SeedableRng::seed_from_u64(0),
+            blamed_work: &Default::default(),
+            has_timed_refusal: false,
+        };
+        for _ in 0..5 {
+            assert_eq!(evaluator.check_rooms(&auth, &rooms).unwrap().0, []);
+            let grants = evaluator.list_late_grants(&auth, rooms.iter(), after).unwrap();
+            assert_eq!(clock.get().as_millis() / 100, expected_load_count, "share of {share_bytes}");
+            assert_eq!(grants.len(), expected_grant_count);
+        }
+    }
 }

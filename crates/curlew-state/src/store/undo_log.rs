@@ -200,6 +200,16 @@ impl UndoLog {
         self.0.lock().segments.front().map(|segment| segment.get_previous_seq())
     }
 
+    /// Returns the record of the one deploy that the log holds.
+    pub(crate) fn find_deploy_seq(&self) -> Option<Seq> {
+        let queue = self.0.lock();
+        queue
+            .segments
+            .iter()
+            .find(|segment| segment.is_deploy())
+            .map(|segment| segment.get_previous_seq().next())
+    }
+
     /// Returns the state after record `seq`, if that precedes `version` and the log holds the records between them.
     pub(crate) fn rewind_version(&self, version: &Version, seq: Seq) -> Option<PastState> {
         if seq >= version.seq() {

@@ -357,6 +357,33 @@ fn a_resume_succeeds_although_an_earlier_rule_passes_the_time_limit() {
     assert_eq!(read_first_resumed_text(fixture, &token, "payroll", cursor), "missed");
 }
 
+/// Each deploy makes the states before it unknown.
+#[test]
+fn a_resume_from_an_unknown_state_gets_no_event_from_before_a_later_grant() {
+    let extra_index = r#"indexes: { bySubject: { fields: ["subject", "id"] } }"#;
+    for earlier_source in [
+        SOURCE.replace(r#"indexes: { bySubject: { fields: ["subject"] } }"#, extra_index),
+        SOURCE.replace(
+            "(ctx) => ctx.db.scan(seats,",
+            "(ctx) => (() => { for (;;) {} })() || ctx.db.scan(seats,",
+        ),
+    ] {
+        let cluster = start_empty_cluster(1);
+        cluster.deploy(create_application(&earlier_source).path()).unwrap();
+        let admin = create_caller(&cluster, "root", "admin");
+        let fixture @ (cluster, admin) = &(cluster, admin);
+        admin.call("putSeat", json!({"id": 2, "subject": "bob", "isActive": true}));
+        let cursor = post_for_cursor(admin, "lobby");
+        (0..20).for_each(|_| post_message(admin, &["desk"], "before the deploy"));
+        cluster.deploy(create_application(SOURCE).path()).unwrap();
+        post_message(admin, &["desk"], "before the grant");
+        set_seat(admin, true);
+        post_message(admin, &["desk"], "after the grant");
+        let token = cluster.mint_token("ann", &[]).unwrap();
+        assert_eq!(read_first_resumed_text(fixture, &token, "desk", cursor), "after the grant");
+    }
+}
+
 /// A cursor names no token, and a node does not know which roles its subject had.
 #[test]
 #[should_panic(expected = "known issue: a new role reads earlier events")]
