@@ -26,6 +26,16 @@ Extending each revocation by the 3 s that a request may wait was weighed again, 
 In the other, a correct issuer signs at T + 2 s. Every process receives the same bytes at the same times, and the first token must be refused while the second must work.
 Any margin only chooses which run is wrong. It would refuse, with a final error, the login after a password change, as [Entra's backdating](entra-login-after-revocation.md) did, and an issuer that is further ahead would still pass.
 
+Margins were then built and run on a real node, and removed again:
+
+| Margin | An unused token from an issuer that is 5 s ahead | A correct login 1.1 s after the revocation |
+|---|---|---|
+| None | Works | Works |
+| 3 s | Works | `token_revoked`, for good |
+| 6 s | `token_revoked` | `token_revoked`, for good |
+
+A margin would break every login after a logout, with correct clocks, to cover one token from a wrong clock.
+
 ## Cost
 
 A new token from a clock that is ahead, the command line's included, works only after that lead.

@@ -23,8 +23,10 @@ A proof still expires 1 s after its request, and only a leader that a majority a
 
 Three optional fields. Beside 0.4.0, a handover takes the syncs that it did. If a successor dies during a handover on slow disks, the next election starts up to 2 s later.
 When a leader fails instead of handing over, an election still takes three syncs, and nodes stop serving if that exceeds 1 s. No leader exists meanwhile whose commit index they could rely on.
+`followers_stay_ready_when_the_leader_dies_and_syncs_take_500_ms` is expected to fail.
 
 ## Tests
 
-`transfer_succeeds_and_nodes_stay_ready_when_syncs_take_500_ms`, now with 45 combinations of disks, `nodes_stay_ready_when_a_stopping_leader_hands_over_on_slow_disks` and
+`transfer_succeeds_and_nodes_stay_ready_when_syncs_take_500_ms`, now with 45 combinations of disks, `nodes_stay_ready_when_a_stopping_leader_hands_over_on_slow_disks`,
+`nodes_stay_ready_while_a_successors_first_entry_is_in_transit` and
 `successor_does_not_lead_before_its_own_vote_is_durable`, all in `consensus`.

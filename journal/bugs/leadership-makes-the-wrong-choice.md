@@ -20,7 +20,7 @@ happens to the other nodes, and was undone.
 
 The leader now hands over once a voter has, for 15 s, reached all of its members and another. So a passing fault of a follower still moves nothing. Each such handover adds a member, and the first
 rule keeps the leadership from returning, so it cannot cycle. An operator's choice holds for its minute. The cost is one handover, possibly to a farther region, and the member is out of service until then.
-If no voter reaches every member, one stays out: only relaying the log through followers would help, and that was not built.
+If no voter reaches every member, one stays out: only relaying the log through followers would help, and that was not built. `every_member_serves_while_each_voter_has_a_failed_link` is expected to fail.
 
 Tests: `replica_that_reaches_every_follower_but_not_the_leader_serves`, `leadership_leaves_a_failed_link_once_and_does_not_return_by_priority` and `leadership_stays_if_no_voter_reaches_more_members`.
 

@@ -39,4 +39,4 @@ A plain proxy hides the first of them. With one that also delayed connections, e
 
 ## Not run
 
-Links of unequal length, and latency in the network itself instead of a proxy. By reading, a relayed link, which only a gateway that cannot reach the leader needs, must still open within 1 s.
+Links of unequal length on real nodes. With packets delayed by 485 ms each way, three real nodes were ready at every poll of 8 s, once [the sudden rise](sudden-round-trip.md) was 18 s past. By reading, a relayed link, which only a gateway that cannot reach the leader needs, must still open within 1 s.

@@ -10,7 +10,7 @@ use crate::config::Timeouts;
 use crate::context::Context;
 use crate::group::RaftGroup;
 use crate::membership::{NO_ID, RaftId};
-use crate::message::{GroupMessage, Succession};
+use crate::message::{GroupMessage, Heartbeat, Succession};
 use crate::stalls::Stall;
 
 /// The recent term changes that do not yet lengthen the timeouts.
@@ -29,6 +29,10 @@ const STAGGER_DIVISOR: u32 = 20;
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 /// The longest timeout that the round trip alone causes.
 const MAX_ROUND_TRIP_TIMEOUT: Duration = Duration::from_millis(800);
+/// The rise of a heartbeat's transit time from which the timers follow it, before the leader has measured it.
+const MIN_TRANSIT_RISE: Duration = Duration::from_millis(125);
+/// The shortest transit time rises by the elapsed time divided by this, which exceeds the drift of a slewed clock.
+const TRANSIT_DRIFT_DIVISOR: u64 = 10;
 
 /// The election timer. All times are `run_time`.
 #[derive(Default)]
@@ -40,6 +44,8 @@ pub(crate) struct Election {
     leader_heard_at: Duration,
     /// What the last leader measured to this node.
     leader_round_trip: Duration,
+    /// The shortest transit time of this term's heartbeats plus the clocks' offset, and when that was updated.
+    min_transit: Option<(i64, u64)>,
     write_latency: Duration,
     is_shutting_down: bool,
     observed_term: u64,
@@ -154,6 +160,19 @@ impl Election {
         self.leader_round_trip = round_trip;
     }
 
+    /// Takes the round trip from `heartbeat`, or from its own delay. After a sudden rise, TCP sends one burst in each round
+    /// trip until its window has grown, and the leader's measurement arrives only after several of those silences.
+    pub fn record_heartbeat(&mut self, now_us: u64, heartbeat: &Heartbeat) {
+        let transit_us = now_us.wrapping_sub(heartbeat.round) as i64;
+        let min_transit_us = self.min_transit.map_or(transit_us, |(min_us, updated_at_us)| {
+            transit_us.min(min_us.saturating_add_unsigned((now_us - updated_at_us) / TRANSIT_DRIFT_DIVISOR))
+        });
+        self.min_transit = Some((min_transit_us, now_us));
+        let rise = Duration::from_micros(transit_us.abs_diff(min_transit_us));
+        let measured = Duration::from_micros(heartbeat.round_trip_us);
+        self.leader_round_trip = if rise >= MIN_TRANSIT_RISE { measured.max(rise * 2) } else { measured };
+    }
+
     pub fn set_write_latency(&mut self, latency: Duration) {
         self.write_latency = latency;
     }
@@ -200,6 +219,7 @@ impl Election {
                 (self.recent_term_change_count + 1).min(FREE_TERM_CHANGE_COUNT + MAX_BACKOFF_EXPONENT);
         }
         (self.backoff_changed_at, self.postponed_until) = (context.run_time, Duration::ZERO);
+        self.min_transit = None;
         self.restart_timer(context);
         true
     }

@@ -26,6 +26,9 @@ pub(crate) fn handle_leader_message(node: &mut Node, leader_id: RaftId, term: u6
         node.observe_group();
     }
     node.group.set_leader_id(leader_id);
+    if let GroupMessage::Heartbeat(heartbeat) = &message {
+        node.election.record_heartbeat(node.context.get_now_us(), heartbeat);
+    }
     node.election.record_leader_contact(&mut node.context, &node.group);
     match message {
         GroupMessage::Heartbeat(heartbeat) => handle_heartbeat(node, heartbeat),
@@ -60,7 +63,6 @@ fn learn_leader_commit(Node { group, freshness, .. }: &mut Node, leader_commit_i
 /// Answers at once: nothing in the response depends on a pending write.
 fn handle_heartbeat(node: &mut Node, heartbeat: Heartbeat) {
     let (leader_id, term, now) = (node.group.get_leader_id(), node.group.get_term(), node.context.now);
-    node.election.set_leader_round_trip(Duration::from_micros(heartbeat.round_trip_us));
     if heartbeat.must_postpone_campaign {
         node.election.postpone_campaign();
     }

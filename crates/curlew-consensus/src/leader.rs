@@ -27,6 +27,9 @@ use crate::stalls::Stall;
 const MAX_PENDING_PROPOSAL_BYTES: u64 = 256 << 20;
 /// The maximum election timeouts without word from a quorum after which a leader steps down.
 const CHECK_QUORUM_TIMEOUT_COUNT: u32 = 3;
+/// The least time without an acknowledgement for which a follower behind a delay counts towards that quorum.
+const DELAYED_FOLLOWER_TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_LATE_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// A follower's round trip falls at once, and rises by this share of each longer one's excess.
 const ROUND_TRIP_RISE_DIVISOR: u64 = 32;
 /// Shorter than the second in which cluster time follows a longer delay, and longer than it takes to follow a shorter one.
@@ -101,6 +104,8 @@ struct Follower {
     heard_at: Option<Duration>,
     /// When its last message of any kind arrived.
     contacted_at: Duration,
+    /// Its last answer took [`MIN_LATE_ROUND_TRIP`] or more.
+    has_answered_late: bool,
     answered_round: u64,
     /// See [`Heartbeat::round_trip_us`].
     round_trip_us: u64,
@@ -292,6 +297,7 @@ impl Leadership {
         follower.answered_round = response.round;
         let round_trip_us = now_us.saturating_sub(response.round);
         context.stalls.record_stall(context.now, Stall::LinkDelay, Duration::from_micros(round_trip_us));
+        follower.has_answered_late = Duration::from_micros(round_trip_us) >= MIN_LATE_ROUND_TRIP;
         let rise_us = round_trip_us.saturating_sub(follower.round_trip_us) / ROUND_TRIP_RISE_DIVISOR;
         follower.round_trip_us = round_trip_us.min(follower.round_trip_us + rise_us);
         let exchange = Exchange {
@@ -357,12 +363,15 @@ impl Leadership {
         }
     }
 
-    /// Returns whether the acknowledgements of `id` may be in transit. After a rise of the round trip they pause for all
-    /// of it, and the follower's other messages for half.
+    /// Returns whether the acknowledgements of `id` may be in transit. After a rise of the round trip, the follower's other
+    /// messages arrive first, and acknowledgements then arrive late and in bursts.
     fn is_delayed(&self, run_time: Duration, id: RaftId) -> bool {
         self.followers.get(&id).is_some_and(|follower| {
-            follower.heard_at.is_some_and(|at| run_time < at + Duration::from_millis(MAJORITY_TIMEOUT_MS))
-                && run_time < follower.contacted_at + self.election_timeout * CHECK_QUORUM_TIMEOUT_COUNT
+            follower.heard_at.is_some_and(|heard_at| {
+                run_time < heard_at + DELAYED_FOLLOWER_TIMEOUT
+                    && (follower.has_answered_late
+                        || follower.contacted_at >= heard_at + MIN_LATE_ROUND_TRIP / 2)
+            })
         })
     }
 

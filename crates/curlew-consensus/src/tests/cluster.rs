@@ -44,6 +44,8 @@ pub enum LinkFault {
     BytesPerSecond(f64),
     /// A larger message blocks its connection for good.
     MaxMessageBytes(usize),
+    /// Messages leave only in the first 40 ms of each such period, as while a congestion window is too small.
+    Bursts(Duration),
 }
 
 type Filter = Box<dyn Fn(usize, usize, Option<&GroupMessage>) -> Route>;
@@ -763,6 +765,12 @@ impl Cluster {
         match self.link_faults.get(&(connection.0, connection.1)) {
             Some(&LinkFault::Delay(delay)) => latency += delay,
             Some(&LinkFault::Timeouts(share)) if self.rng.random_bool(share) => latency += milliseconds(200),
+            Some(&LinkFault::Bursts(period)) => {
+                let phase = Duration::from_nanos((self.now.as_nanos() % period.as_nanos()) as u64);
+                if phase >= milliseconds(40) {
+                    latency += period - phase;
+                }
+            }
             Some(&LinkFault::BytesPerSecond(rate)) => bytes_per_s = rate,
             Some(&LinkFault::MaxMessageBytes(max_bytes)) if size_bytes > max_bytes => {
                 latency += seconds(3600)

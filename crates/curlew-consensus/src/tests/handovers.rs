@@ -167,6 +167,20 @@ fn nodes_stay_ready_when_a_stopping_leader_hands_over_on_slow_disks() {
 }
 
 #[test]
+fn nodes_stay_ready_while_a_successors_first_entry_is_in_transit() {
+    let (mut cluster, [leader, successor, _]) = start_cluster();
+    cluster.filter = Box::new(move |from, _, message| match message {
+        Some(GroupMessage::Append { .. }) if from == successor => Route::Hold,
+        _ => Route::Deliver,
+    });
+    cluster.start_admin(leader, |consensus, now, id| {
+        consensus.transfer_leadership(now, id, get_name(successor))
+    });
+    assert!(!cluster.run_until(seconds(3), Cluster::has_unready_node));
+    assert_eq!(cluster.get_leader(), successor);
+}
+
+#[test]
 fn successor_does_not_lead_before_its_own_vote_is_durable() {
     let (mut cluster, [leader, successor, voter]) = start_cluster();
     let term = cluster.get_status(leader).term;

@@ -127,6 +127,29 @@ fn nodes_stay_ready_when_the_round_trip_rises_to_660_ms() {
     }
 }
 
+/// Starts a cluster, and raises its round trip to 660 ms. Each connection then sends one burst in each round trip.
+pub(super) fn start_cluster_with_small_windows(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::start(node_count, 1);
+    run_load(&mut cluster, 2, |_| {});
+    cluster.wait_until("a period starts", |cluster| cluster.now.as_millis().is_multiple_of(660));
+    cluster.latency = milliseconds(330)..milliseconds(331);
+    let links = (0..node_count * node_count).map(|index| (index / node_count, index % node_count));
+    cluster.link_faults.extend(links.map(|link| (link, LinkFault::Bursts(milliseconds(660)))));
+    cluster
+}
+
+#[test]
+fn sudden_round_trip_with_small_congestion_windows_causes_no_election() {
+    for node_count in [3, 5] {
+        let mut cluster = start_cluster_with_small_windows(node_count);
+        let term = cluster.get_status(0).term;
+        run_load(&mut cluster, 3, |_| {});
+        cluster.link_faults.clear();
+        run_load(&mut cluster, 5, |_| {});
+        assert!(cluster.get_status(0).term == term && !cluster.has_unready_node(), "{}", cluster.describe());
+    }
+}
+
 #[test]
 fn follower_that_reaches_a_majority_stops_within_a_second_of_the_last_heartbeat() {
     for latency_ms in [1, 300] {

@@ -3,6 +3,7 @@
 use crate::tests::cluster::{Cluster, LinkFault, milliseconds, seconds};
 use crate::tests::disk_faults::start_cluster;
 use crate::tests::leaderless_catch_up::propose_behind_fault;
+use crate::tests::slow_environments::start_cluster_with_small_windows;
 
 #[test]
 #[should_panic(expected = "known issue: a majority waits for an entry that cannot arrive")]
@@ -19,13 +20,24 @@ fn majority_elects_beside_a_restarted_voter_whose_last_entry_cannot_arrive() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sudden round trip of 960 ms interrupts the service")]
-fn nodes_stay_ready_when_the_round_trip_rises_to_960_ms() {
-    let (mut cluster, _) = start_cluster::<5>();
-    assert!(!cluster.run_load_until(seconds(2), Cluster::has_unready_node));
-    cluster.latency = milliseconds(480)..milliseconds(481);
-    let was_interrupted = cluster.run_load_until(seconds(20), Cluster::has_unready_node);
-    assert!(!was_interrupted, "known issue: a sudden round trip of 960 ms interrupts the service");
+#[should_panic(expected = "known issue: a sudden round trip interrupts the service")]
+fn nodes_stay_ready_when_the_round_trip_rises_and_congestion_windows_are_small() {
+    let was_interrupted =
+        start_cluster_with_small_windows(5).run_load_until(seconds(3), Cluster::has_unready_node);
+    assert!(!was_interrupted, "known issue: a sudden round trip interrupts the service");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an idle leader that no large call can reach keeps leading")]
+fn idle_leader_that_loses_large_incoming_packets_hands_over() {
+    let (mut cluster, [leader, first, second]) = start_cluster();
+    cluster.run_for(seconds(3));
+    cluster
+        .link_faults
+        .extend([first, second].map(|from| ((from, leader), LinkFault::MaxMessageBytes(1400))));
+    let has_moved =
+        cluster.run_until(seconds(20), |cluster| cluster.find_leader().is_some_and(|new| new != leader));
+    assert!(has_moved, "known issue: an idle leader that no large call can reach keeps leading");
 }
 
 #[test]
