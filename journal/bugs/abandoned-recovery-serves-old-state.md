@@ -84,8 +84,9 @@ Rereading the change found that, and `voter_whose_log_ends_in_the_admission_of_a
 
 `majority_keeps_serving_when_an_unused_recovery_of_two_nodes_returns` covers both orders, three delays, and a later compaction.
 
-The simulator's seed 1110 then made no progress. Its operator runs the commands that a status names, and this node's status named none: it only said to empty the directory. A readmission
-works there too, and needs no access to the machine, so the status now names both.
+The simulator's seed 1110, in which a sole voter gives its epoch up, made no progress. Its operator runs the commands that a status names, and this node's status named none: it only said to empty the directory. A readmission
+works there too, and needs no access to the machine, so the status now names both. That operator also waited until every formed epoch was retired, which one that was given up never is. It now
+exempts an epoch that every node has left, if the serving one holds all its records.
 
 With three voters no single node can know. It has the same disk whether the recovery is unused, or the other two have acknowledged writes without it. In the second case the lost members must
 stop at their first contact with it, and they get the same report in both. `majority_keeps_serving_when_a_node_of_an_unused_recovery_of_three_returns` is expected to fail.

@@ -118,7 +118,12 @@ impl Checker {
 
     /// Returns whether an epoch has formed that `epoch` has not retired.
     pub fn has_unretired_epoch(&self, epoch: Epoch) -> bool {
-        self.epochs.iter().any(|(&other, record)| record.is_formed && !self.includes_epoch(epoch, other))
+        self.list_unretired_epochs(epoch).next().is_some()
+    }
+
+    pub fn list_unretired_epochs(&self, epoch: Epoch) -> impl Iterator<Item = Epoch> {
+        let formed = self.epochs.iter().filter(|(_, record)| record.is_formed).map(|(&other, _)| other);
+        formed.filter(move |&other| !self.includes_epoch(epoch, other))
     }
 
     /// Raises `floor` to `cursor`.

@@ -101,9 +101,17 @@ impl Repair {
             && list_members(&leader.membership)
                 .all(|host| !self.hosts.contains(&host) || get_ready_status(host).is_some());
         let epoch = leader.membership.get_epoch();
+        // No recovery retires an unused epoch that its nodes have given up.
+        let is_given_up = |other: Epoch| {
+            let (record_count, shared_count) = world.checker.count_shared_records(other, epoch);
+            let has_left = |host: HostId| {
+                world.servers[host].get_status().is_some_and(|status| status.data_epoch != Some(other))
+            };
+            record_count == shared_count && world.get_nodes().all(has_left)
+        };
         // A node of a rival epoch that is no member has yet to seal this one.
-        let is_final =
-            self.hosts.len() < world.get_nodes().len() || !world.checker.has_unretired_epoch(epoch);
+        let is_final = self.hosts.len() < world.get_nodes().len()
+            || world.checker.list_unretired_epochs(epoch).all(is_given_up);
         (is_serving && is_final).then(|| Arc::clone(&leader.membership))
     }
 
