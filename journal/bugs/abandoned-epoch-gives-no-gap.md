@@ -49,6 +49,9 @@ accepts those of a retired epoch. Seals are unchanged.
 An epoch that is abandoned without a later recovery, because the original majority serves on. Those nodes equal lost members that run beside a recovery which is in use: in
 both runs they have heard nothing, and get the same cursor. `a_cursor_of_a_recovery_that_the_majority_outlived_gets_a_gap_notice` is expected to fail.
 
+Both recoveries skip to the same block of serial keys, as they did before. The second has the files and messages of a first one. A skip that depends on the time
+[was rejected for restores](../cursors-across-recoveries.md#serial-keys), and was not tried here. `a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of` is expected to fail.
+
 ## Tests
 
 `end_to_end::a_cursor_of_an_abandoned_recovery_gets_a_gap_notice` covers a node, a gateway, and the refusal in the other direction. The tests of `lineage.rs` cover wrong clocks and

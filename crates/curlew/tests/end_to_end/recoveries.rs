@@ -175,3 +175,20 @@ fn an_export_from_a_sealed_node_says_that_it_is_sealed() {
     assert!(!error.contains("Usage:"), "{error}");
     assert!(error.contains("sealed"), "{error}");
 }
+
+/// The second node has the files and messages of one that is recovered first.
+#[test]
+#[should_panic(expected = "known issue: two separate recoveries assign one serial key")]
+fn a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of() {
+    let (mut cluster, admin) = start_cluster(2);
+    cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
+    let [first_key, second_key] = [(0, "--lost=n2"), (1, "--lost=n1")].map(|(index, flag)| {
+        start_alone(&mut cluster, index);
+        cluster.run_admin_command(["recover", "--accept-data-loss", flag]).unwrap();
+        cluster.wait_for_leader().unwrap();
+        admin.with_url(&cluster.nodes()[index].url()).call("createJob", r#"{"zone": 1}"#)["id"]
+            .as_u64()
+            .unwrap()
+    });
+    assert_ne!(first_key, second_key, "known issue: two separate recoveries assign one serial key");
+}
