@@ -201,6 +201,10 @@ fn explain_missing_majority(node: &Node) -> String {
             silent_names.join(", "),
             silent_names.join(",")
         ),
+        // The other members have yet to report that they know the new epoch.
+        Ok(_) if peers.get_newest().is_forming() && peers.get_newest_age() < FIRST_ANSWER_TIMEOUT => {
+            "waiting for the members of a new epoch".to_owned()
+        }
         Ok(_) if round.has_complete_logs(peers.get_newest().history) => format!(
             "a majority runs on copied files, which may be old; if they are the latest files of every member, \
              run `{RECOVER_COMMAND}`"

@@ -595,6 +595,20 @@ fn learner_of_a_lost_history_returns_to_the_live_one() {
 }
 
 #[test]
+fn no_node_advises_a_recovery_during_init() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start_empty(3, seed);
+        cluster.start_admin(0, crate::Consensus::initialize);
+        cluster.wait_until("all nodes are ready", |cluster| {
+            let reasons =
+                Vec::from_iter((0..3).filter_map(|index| cluster.get_status(index).not_ready_reason));
+            assert!(!reasons.iter().any(|reason| reason.contains("curlew recover")), "{reasons:?}");
+            reasons.is_empty()
+        });
+    }
+}
+
+#[test]
 fn restarted_or_wiped_node_advises_no_recovery_while_its_peers_are_up() {
     let (mut cluster, [_, follower, _]) = start_cluster();
     cluster.latency = milliseconds(20)..milliseconds(40);
