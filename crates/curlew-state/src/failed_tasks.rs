@@ -16,7 +16,7 @@ fn read_counters(store: &impl WriteStore) -> (u64, u32) {
 }
 
 /// Notes that the unkeyed task at `encoded_key` has failed for good. Past the limit, it removes the oldest such task.
-/// A recurring task does not count, and is never removed.
+/// A recurring task does not count, and is never removed. Neither is an action, which holds its origin's only response.
 pub(crate) fn insert_failed_task(store: &mut impl WriteStore, encoded_key: &[u8], rules: ApplyRules) {
     if rules == ApplyRules::Version3 {
         return replace_oldest_failure(store, encoded_key);

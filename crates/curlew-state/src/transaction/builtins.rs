@@ -69,8 +69,14 @@ fn parse_page_cursor(state: TaskState, cursor: &str) -> Option<Key> {
 
 /// Hashes what was scheduled. Attempts and the occurrences of a recurring task leave it unchanged.
 fn compute_fingerprint(task: &Task) -> String {
-    let due_ms = (task.recurrence == Recurrence::Once).then_some(task.due_ms);
-    format!("{:016x}", xxh3_64(&encode_value(&(task.handler, &task.arguments, &task.recurrence, due_ms))))
+    // An action's recurrence also holds the progress of its attempts.
+    let recurrence = match (task.recurrence.get_interval_ms(), task.recurrence.get_cron()) {
+        (Some(every_ms), _) => Recurrence::Interval { every_ms },
+        (None, Some(cron)) => Recurrence::Cron(Box::new(cron.clone())),
+        (None, None) => Recurrence::Once,
+    };
+    let due_ms = (recurrence == Recurrence::Once).then_some(task.due_ms);
+    format!("{:016x}", xxh3_64(&encode_value(&(task.handler, &task.arguments, &recurrence, due_ms))))
 }
 
 impl Transaction<'_> {
@@ -156,14 +162,14 @@ impl Transaction<'_> {
         let key = TaskKey::from_id(&id);
         let mut tasks =
             Vec::from_iter(key.clone().and_then(|key| read_task(&self.source, &key).map(|task| (key, task))));
-        if let (Some(TaskKey::Named(key)), None) = (key, &fingerprint) {
+        if let Some(TaskKey::Named(key)) = key {
             tasks.extend(list_started_actions(&self.source, &key, MAX_TASKS_PER_PAGE));
         }
-        let found = tasks.into_iter().min_by_key(|(_, task)| !is_eligible(task));
+        let is_listed =
+            |task: &Task| fingerprint.as_ref().is_none_or(|expected| *expected == compute_fingerprint(task));
+        let found = tasks.into_iter().min_by_key(|(_, task)| (!is_listed(task), !is_eligible(task)));
         let message = match found {
-            Some(found) if fingerprint.is_none_or(|expected| expected == compute_fingerprint(&found.1)) => {
-                return Ok(found);
-            }
+            Some(found) if is_listed(&found.1) => return Ok(found),
             Some(_) => format!("the task with the id {id:.300} has changed since it was listed"),
             None => format!("there is no task with the id {id:.300}"),
         };
