@@ -31,6 +31,7 @@ mod record;
 mod record_size;
 mod references;
 mod response_budget;
+mod restored_actions;
 mod restored_revocations;
 mod revocations;
 mod rows;

@@ -150,7 +150,12 @@ impl State {
 
     /// Pauses every declared action without a record, so it is only for the start of an epoch.
     pub fn pause_all_actions(&mut self) {
-        self.write_action_pauses(self.metadata.cluster_version >= ClusterVersion::SECOND);
+        let (catalog, is_finalized) =
+            (&self.deployment.catalog, self.metadata.cluster_version >= ClusterVersion::SECOND);
+        if is_finalized && catalog.tasks().any(|task| catalog.get_action(task.id).is_some()) {
+            crate::restored_actions::mark_recovery(&mut self.trees);
+        }
+        self.write_action_pauses(is_finalized);
     }
 
     /// Like [`Self::pause_all_actions`], for a state that no cluster has yet. No member of an earlier release repeats it.
@@ -279,6 +284,9 @@ impl State {
             self.metadata.raise_cluster_version(&mut self.trees, ClusterVersion::SECOND);
         }
         self.metadata.set_last_batch(&mut self.trees, batch_id);
+        if let Some(record) = batch.records.first() {
+            crate::restored_actions::set_recovery_time(&mut self.trees, record.time_ms);
+        }
         for &RecordView { seq, time_ms, .. } in &batch.records {
             assert_eq!(seq, self.metadata.seq.next(), "a record's seq must follow the last applied seq");
             assert!(

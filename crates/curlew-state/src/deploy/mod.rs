@@ -34,7 +34,10 @@ use crate::actions::{SALT_KEY, hash_value};
 use crate::batch::ApplyRules;
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value, split_numbered_key};
-use crate::pauses::{check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks};
+use crate::pauses::{
+    check_reused_paused_names, list_rollback_pause_effects, rename_paused_tasks, write_restore_pause,
+};
+use crate::restored_actions::list_actions_to_pause;
 use crate::rows::{delete_serial, get_index_tree, get_table_tree, initialize_serial};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
 use crate::transaction::check_dropped_presences;
@@ -109,7 +112,14 @@ impl Overlay {
             )));
         }
         assert!(self.is_drained(), "a deploy is prepared only on a drained overlay");
-        let plan = create_plan()?;
+        let mut plan = create_plan()?;
+        if self.get_cluster_version() >= ClusterVersion::SECOND {
+            let describe_pause = |name| {
+                format!("pause action {name} until `curlew resume`, because of a restore or a recovery")
+            };
+            plan.descriptions
+                .extend(list_actions_to_pause(store, current, &plan.catalog).into_iter().map(describe_pause));
+        }
         check_repeated_renames(current, &plan.catalog, list_retained_catalogs(store))?;
         check_reused_paused_names(store, (current, &plan.catalog), list_retained_catalogs(store))
             .map_err(refuse_deploy)?;
@@ -383,6 +393,9 @@ impl Deployment {
         } else {
             migrate_tasks(trees, &changed_ids, new);
         }
+        let paused_names =
+            if rules == ApplyRules::Current { list_actions_to_pause(trees, old, new) } else { Vec::new() };
         rename_paused_tasks(trees, old, new, rules == ApplyRules::Current);
+        paused_names.into_iter().for_each(|name| write_restore_pause(trees, name));
     }
 }

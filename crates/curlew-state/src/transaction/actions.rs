@@ -13,6 +13,7 @@ use crate::actions::{
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value};
 use crate::response_budget::count_stored_bytes;
+use crate::restored_actions::may_have_lost_attempt;
 use crate::size_limit::count_entry_bytes;
 use crate::store::ReadStore;
 use crate::tasks::read_task;
@@ -200,6 +201,7 @@ impl Transaction<'_> {
         let ParkedOccurrence { key, mut task, mut action } = parked;
         let retry = self.catalog.get_task_by_id(task.handler).expect("a stored task is declared").retry;
         let overlay = self.source.get_overlay()?;
+        action.is_uncertain |= may_have_lost_attempt(overlay.base(), task.due_ms);
         let stored_bytes = count_stored_bytes(&outcome);
         match action.judge_attempt(
             outcome,

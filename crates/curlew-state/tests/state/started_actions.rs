@@ -1,10 +1,11 @@
-//! A deploy removes no started occurrence of an action unless `allow_drop` has `NAME.started`.
+//! The occurrences of actions that have started, or may have: what deploys, admins and restores do to them.
 
-use curlew_state::{DeployAdvance, ScheduleOptions, StateConfig};
+use curlew_state::{DeployAdvance, Overlay, ScheduleOptions, StateConfig};
 use curlew_types::http::AttemptOutcome;
 use curlew_types::http::HttpResponse;
 use curlew_types::internal_calls::{ClaimId, FinishArguments};
-use curlew_types::{CallError, Payload};
+use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
+use curlew_types::{CallError, CallResult, Payload};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -125,7 +126,7 @@ fn an_occurrence_that_starts_during_the_backfill_and_before_a_restart_fails_the_
         }
         claim_attempt(&mut fixture);
         fixture.state = load_copy(&fixture.drain());
-        fixture.overlay = curlew_state::Overlay::new(fixture.state.publish());
+        fixture.overlay = Overlay::new(fixture.state.publish());
         check_refusal(fixture.finish_deploy(&call));
         assert_eq!(count_tasks(&mut fixture), 4);
     }
@@ -143,4 +144,172 @@ fn at_the_first_cluster_version_only_the_start_of_a_deploy_checks_for_started_oc
     let call = fixture.start_deploy(declare_action(None), &["charge"]).unwrap();
     claim_attempt(&mut fixture);
     fixture.finish_deploy(&call).unwrap();
+}
+
+fn run_builtin(fixture: &mut Fixture, name: &str, arguments: Value) -> CallResult {
+    let arguments = Payload::from_value(&arguments).unwrap();
+    fixture.execute(|transaction| transaction.run_builtin(name, &arguments))
+}
+
+/// Runs the due task with `result`. That queues an action without a stored response.
+fn run_due_task(fixture: &mut Fixture, result: CallResult) {
+    let task = fixture.overlay.get_due_task(fixture.time_ms).unwrap();
+    fixture.overlay.begin_task(fixture.time_ms, &task).commit_task(result);
+}
+
+/// Returns the `id` and `fingerprint` of the only listed occurrence of the action.
+fn read_task_arguments(fixture: &mut Fixture) -> Value {
+    let page = run_builtin(fixture, "$listTasks", json!({ "state": "pending", "name": "charge" })).unwrap();
+    let task = &page.to_value::<Value>().unwrap()["tasks"][0];
+    json!({ "id": task["id"], "fingerprint": task["fingerprint"] })
+}
+
+#[test]
+fn the_fingerprint_of_an_occurrence_outlasts_its_attempts() {
+    for (key, listed_step) in KEYS.into_iter().flat_map(|key| [(key, 0), (key, 1), (key, 2)]) {
+        let mut fixture = queue_occurrence(Fixture::new(), key);
+        let mut listed = vec![read_task_arguments(&mut fixture)];
+        claim_attempt(&mut fixture);
+        listed.push(read_task_arguments(&mut fixture));
+        finish_attempt(&mut fixture, 502, false);
+        listed.push(read_task_arguments(&mut fixture));
+        let arguments = &listed[listed_step];
+        run_builtin(&mut fixture, "$retryTask", arguments.clone()).unwrap();
+        run_due_task(&mut fixture, Ok(Payload::NULL));
+        claim_attempt(&mut fixture);
+        finish_attempt(&mut fixture, 200, false);
+        for _ in 0..2 {
+            fixture.time_ms += 5_000;
+            run_due_task(&mut fixture, create_failure());
+        }
+        let other_arguments = json!({ "id": arguments["id"], "fingerprint": "0" });
+        assert!(run_builtin(&mut fixture, "$cancelTask", other_arguments).is_err());
+        assert_eq!(fixture.drain().get_task_backlog().failed_count, 1);
+        run_builtin(&mut fixture, "$cancelTask", arguments.clone()).unwrap();
+        assert_eq!(fixture.drain().get_task_backlog().failed_count, 0);
+    }
+}
+
+const LOSS_DELAY_MS: u64 = 10_000;
+
+fn restore_cluster(fixture: &mut Fixture) {
+    fixture.drain();
+    fixture.time_ms += LOSS_DELAY_MS;
+    fixture.state.set_restore_time(fixture.time_ms);
+    fixture.state.pause_restored_actions();
+    fixture.overlay = Overlay::new(fixture.state.publish());
+}
+
+fn recover_cluster(fixture: &mut Fixture) {
+    fixture.drain();
+    fixture.time_ms += LOSS_DELAY_MS;
+    fixture.state.pause_all_actions();
+    fixture.state = load_copy(&fixture.state.publish());
+    fixture.overlay = Overlay::new(fixture.state.publish());
+}
+
+/// Runs the attempts at the due occurrence, which all get status 409. Returns their number, and `is_uncertain`.
+fn run_conflicting_attempts(fixture: &mut Fixture) -> (usize, bool) {
+    let outcome = AttemptOutcome::Answered(HttpResponse { status: 409, ..HttpResponse::default() });
+    let run_attempt = |attempt_count| {
+        fixture.time_ms += 5_000;
+        run_due_task(fixture, Ok(Payload::NULL));
+        claim_attempt(fixture);
+        let (_, response) = fixture.execute(|transaction| {
+            let (action, outcome) = (transaction.get_task_id("charge"), outcome.clone());
+            transaction.finish_attempt(FinishArguments { action, claim: CLAIM, outcome }, true).unwrap()
+        })?;
+        Some((attempt_count, response.is_uncertain))
+    };
+    (1..).find_map(run_attempt).unwrap()
+}
+
+#[test]
+fn only_an_occurrence_that_was_due_before_a_restore_or_a_recovery_is_uncertain() {
+    for lose_records in [restore_cluster, recover_cluster] {
+        for (key, delay_ms) in
+            KEYS.into_iter().flat_map(|key| [0, 9_000, 11_000].map(|delay_ms| (key, delay_ms)))
+        {
+            let mut fixture = Fixture::new();
+            fixture.deploy(declare_action(Some(json!([]))), &[]).unwrap();
+            schedule_task(&mut fixture, "charge", key, delay_ms);
+            lose_records(&mut fixture);
+            run_builtin(&mut fixture, "$resume", json!({ "name": "charge" })).unwrap();
+            fixture.drain();
+            let expected = if delay_ms < LOSS_DELAY_MS { (2, true) } else { (1, false) };
+            assert_eq!(run_conflicting_attempts(&mut fixture), expected, "{delay_ms}");
+            schedule_task(&mut fixture, "charge", key, 0);
+            assert_eq!(run_conflicting_attempts(&mut fixture), (1, false));
+        }
+    }
+}
+
+#[test]
+fn an_occurrence_that_waited_for_a_retry_is_uncertain_after_a_restore_or_a_recovery() {
+    for lose_records in [restore_cluster, recover_cluster] {
+        let mut fixture = queue_occurrence(Fixture::new(), None);
+        claim_attempt(&mut fixture);
+        finish_attempt(&mut fixture, 429, false);
+        lose_records(&mut fixture);
+        run_builtin(&mut fixture, "$resume", json!({ "name": "charge" })).unwrap();
+        fixture.drain();
+        assert_eq!(run_conflicting_attempts(&mut fixture), (1, true));
+    }
+}
+
+/// Deploys the tasks `charge`, `other` and `added`, of which those in `action_names` are actions. Returns the plan's text.
+fn deploy_actions(fixture: &mut Fixture, action_names: &[&str]) -> String {
+    let mut manifest = declare_action(Some(json!([])));
+    manifest["integrations"] = action_names.iter().map(|name| json!([name, { "action": {} }])).collect();
+    if action_names.contains(&"added") {
+        let mut task = manifest["tasks"][0].clone();
+        task["name"] = json!("added");
+        manifest["tasks"].as_array_mut().unwrap().push(task);
+    }
+    fixture.drain();
+    let deploy =
+        fixture.overlay.prepare_deploy(serde_json::from_value(manifest.clone()).unwrap(), &[]).unwrap();
+    fixture.deploy(manifest, &[]).unwrap();
+    deploy.plan.descriptions.join("\n")
+}
+
+#[test]
+fn a_deploy_starts_no_action_in_a_restored_cluster_that_has_not_been_resumed() {
+    for (restored_names, is_restored, is_resumed, expected) in [
+        (&["charge"][..], true, false, [true, true]),
+        (&["charge"], true, true, [false, false]),
+        (&[], true, false, [true, false]),
+        (&[], false, false, [false, false]),
+    ] {
+        let mut fixture = Fixture::new();
+        deploy_actions(&mut fixture, restored_names);
+        if is_restored {
+            restore_cluster(&mut fixture);
+        }
+        if is_resumed {
+            run_builtin(&mut fixture, "$resume", json!({ "name": "charge" })).unwrap();
+        }
+        let description = deploy_actions(&mut fixture, &["charge", "other", "added"]);
+        let (names, version) = (["other", "added"], fixture.drain());
+        assert_eq!(names.map(|name| version.is_paused(name)), expected);
+        assert_eq!(names.map(|name| description.contains(&format!("pause action {name}"))), expected);
+    }
+}
+
+#[test]
+fn the_limit_on_failed_tasks_removes_no_stored_response() {
+    let mut fixture = Fixture::new();
+    let mut manifest = declare_action(Some(json!([])));
+    (0..2).for_each(|index| manifest["tasks"][index]["retry"]["maxAttempts"] = json!(1));
+    fixture.deploy(manifest, &[]).unwrap();
+    schedule_task(&mut fixture, "charge", None, 0);
+    run_due_task(&mut fixture, Ok(Payload::NULL));
+    claim_attempt(&mut fixture);
+    finish_attempt(&mut fixture, 200, false);
+    run_due_task(&mut fixture, create_failure());
+    for _ in 0..=MAX_FAILED_UNKEYED_TASKS {
+        schedule_task(&mut fixture, "other", None, 0);
+        run_due_task(&mut fixture, create_failure());
+    }
+    assert_eq!(fixture.drain().get_task_backlog().failed_count, MAX_FAILED_UNKEYED_TASKS as usize + 1);
 }
