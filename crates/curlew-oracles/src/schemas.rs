@@ -49,10 +49,13 @@ pub(crate) fn check_typed_value(bytes: &[u8]) -> bool {
         assert!(read_reference_value(bytes).is_some() && read_reference_value(&value.0).is_some());
         assert_eq!(check_payload(value_type, &value.0, Dialect::Native).as_ref(), Ok(&value));
         let text = value.to_json().unwrap();
-        assert_eq!(
-            check_payload(value_type, &transcode_json(&text), Dialect::Json).unwrap().to_json(),
-            Ok(text)
-        );
+        match check_payload(value_type, &transcode_json(&text), Dialect::Json) {
+            Ok(value) => assert_eq!(value.to_json(), Ok(text)),
+            // Only the native dialect accepts a repeated key of a JSON value, which stored values can have.
+            Err(error) => {
+                assert!(dialect == Dialect::Native && error.to_string().ends_with("a duplicate field"))
+            }
+        }
         true
     };
     [Dialect::Json, Dialect::MessagePack, Dialect::Native].map(check_dialect).contains(&true)

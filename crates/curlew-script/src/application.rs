@@ -215,6 +215,12 @@ pub(crate) fn describe_bundle(
             let manifest = evaluated.inspect(&**host, source_map, deadline, |scope, application| {
                 let mut bytes = Vec::new();
                 encode_value(&application.get_property("describe")?.call([])?, "declarations", &mut bytes)?;
+                // An `async` function that threw has left the rest of the top level's work undone.
+                if application.get_property("refusesUnhandledRejections")?.get_kind() == Kind::Bool(true)
+                    && let Some(reason) = scope.find_unhandled_rejection()
+                {
+                    return Err(reason.throw().into());
+                }
                 // Loading collects garbage too, and a bundle that crashes the collector must be refused now.
                 scope.collect_garbage()?;
                 // A manifest's defaults are in the JSON dialect.

@@ -37,6 +37,8 @@ export function linkApplication(exports: object): object {
     formatVersion: BUNDLE_FORMAT_VERSION,
     declarations: { ...declarations, ...Object.fromEntries(callbacks), "(publish)": publisher },
     AppError,
+    // A rollback describes a stored bundle again, and must accept one without this flag as its first deploy did.
+    refusesUnhandledRejections: true,
     describe() {
       const failure = takeFailure();
       if (failure) throw failure;

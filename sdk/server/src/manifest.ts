@@ -15,13 +15,13 @@ function getTarget(reference: ReferenceShape): Table {
 }
 
 /** Returns the type of the target's primary key, which may itself be a reference. */
-function describeKeyType(reference: ReferenceShape, visited: readonly Shape[] = []): unknown {
+function getKeyShape(reference: ReferenceShape, visited: readonly Shape[] = []): Shape {
   const { fields, primaryKey } = getTarget(reference);
   const shape = typeof primaryKey === "string" ? fields[primaryKey]?.shape : undefined;
   if (!shape) throw new TypeError("t.ref requires a table whose primaryKey is one field");
   if (visited.includes(shape)) throw new TypeError("a primary key cannot take its type from itself by t.ref");
-  if (shape.kind === "ref") return describeKeyType(shape, [...visited, shape]);
-  return shape.kind === "serial" ? "int" : describeShape(shape);
+  if (shape.kind === "ref") return getKeyShape(shape, [...visited, shape]);
+  return shape.kind === "serial" ? { kind: "int" } : shape;
 }
 
 function containsReference({ shape }: Type): boolean {
@@ -53,14 +53,36 @@ function describeShape(shape: Shape): unknown {
     case "object":
       return { object: describeFields(shape.fields) };
     case "ref":
-      return describeKeyType(shape);
+      return describeShape(getKeyShape(shape));
     default:
       return shape.kind;
   }
 }
 
+/** The kinds of type that would accept the string which the manifest's JSON has for a bigint or for bytes. */
+const KINDS_WITH_STRINGS = ["string", "enum", "json", "bigint", "bytes"];
+
+/** Throws if `value` has a bigint or bytes where `shape` has another type. The node checks everything else. */
+function checkDefault(shape: Shape | undefined, value: unknown, visited = new Set<unknown>()): void {
+  if (shape?.kind === "nullable") checkDefault(shape.item.shape, value, visited);
+  else if (shape?.kind === "ref") checkDefault(getKeyShape(shape), value, visited);
+  else if (typeof value === "bigint" || value instanceof Uint8Array) {
+    const kind = typeof value === "bigint" ? "bigint" : "bytes";
+    if (shape && shape.kind !== kind && KINDS_WITH_STRINGS.includes(shape.kind))
+      throw new TypeError(`a default has a value of type ${kind}, expected ${shape.kind}`);
+  } else if (typeof value === "object" && value !== null && shape && !visited.has(value)) {
+    if (shape.kind === "json") visited.add(value);
+    for (const [name, item] of Object.entries(value)) {
+      if (shape.kind === "json") checkDefault(shape, item, visited);
+      else if (shape.kind === "array") checkDefault(shape.item.shape, item);
+      else if (shape.kind === "object") checkDefault(shape.fields[name]?.shape, item);
+    }
+  }
+}
+
 function describeType({ shape, defaultValue }: Type): unknown {
   const type = describeShape(shape);
+  checkDefault(shape, defaultValue);
   return defaultValue === undefined ? type : { default: { type, value: defaultValue } };
 }
 

@@ -522,7 +522,12 @@ impl Router {
             Identity,
         ) -> Result<Handover, CallError>,
     ) -> Result<Routed, CallError> {
-        let query = EventStreamQuery::parse(request.uri().query().unwrap_or_default());
+        let query_text = request.uri().query().unwrap_or_default();
+        // `query` would have U+FFFD in place of such bytes, which is another room or other arguments.
+        if percent_encoding::percent_decode_str(query_text).decode_utf8().is_err() {
+            return Err(create_malformed_error("the query string is not UTF-8"));
+        }
+        let query = EventStreamQuery::parse(query_text);
         let create_retry_response = |reason| {
             Routed::Response(sse::create_retry_response(reason, rand::random_range(sse::RETRY_RANGE_MS)))
         };
@@ -567,11 +572,6 @@ fn parse_watch_request(
     identity: Identity,
 ) -> Result<Handover, CallError> {
     let name = parse_procedure_name(&request.uri().path()[WATCH_PATH_PREFIX.len()..])?.into();
-    // `query` has U+FFFD in place of such bytes, which would be other arguments.
-    if percent_encoding::percent_decode_str(request.uri().query().unwrap_or_default()).decode_utf8().is_err()
-    {
-        return Err(create_malformed_error("the query string is not UTF-8"));
-    }
     let payload = parse_arguments("the parameter args", query.arguments.unwrap_or_default().as_bytes())?;
     let query = WatchedQuery { name, arguments: Arguments { payload, dialect: Dialect::Json }, after: None };
     let last_cursor = parse_cursor("Last-Event-ID", get_header(request.headers(), "Last-Event-ID")?)?;

@@ -69,6 +69,7 @@ fn invalid_requests_get_clear_errors_and_change_nothing() {
         ("POST /v1/admin", ("Authorization", &admin), r#"{"other": {}}"#, "400 malformed_request"),
         ("GET /v1/ws", no_header, "", "400 malformed_request"),
         ("GET /v1/events", no_header, "", "400 malformed_request"),
+        ("GET /v1/events?room=a:%ff", no_header, "", "400 malformed_request"),
         ("GET /v1/events?room=a&after=soon", no_header, "", "400 malformed_request"),
         ("GET /v1/events?room=a&access_token=x", no_header, "", "401 invalid_token"),
         ("GET /v1/events?room=a&room=private", no_header, "", "403 access_denied"),

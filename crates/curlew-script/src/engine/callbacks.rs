@@ -158,9 +158,9 @@ pub(super) unsafe extern "C" fn handle_interrupt(_: *mut qjs::JSContext, engine:
 }
 
 pub(super) unsafe extern "C" fn record_rejection(
-    _: *mut qjs::JSContext,
-    _promise: qjs::JSValue,
-    _reason: qjs::JSValue,
+    context: *mut qjs::JSContext,
+    promise: qjs::JSValue,
+    reason: qjs::JSValue,
     is_handled: bool,
     engine: *mut c_void,
 ) {
@@ -171,6 +171,21 @@ pub(super) unsafe extern "C" fn record_rejection(
     engine
         .unhandled_rejection_count
         .update(|count| count.saturating_add_signed(if is_handled { -1 } else { 1 }));
+    if engine.has_snapshot.get() {
+        return;
+    }
+    // SAFETY: the engine passes live values. The promise refers to its reason too, so releasing that frees nothing.
+    let record = || unsafe {
+        let (mut rejections, address) =
+            (engine.unhandled_rejections.borrow_mut(), qjs::JS_VALUE_GET_PTR(promise).addr());
+        if !is_handled {
+            rejections.push((address, qjs::JS_DupValue(context, reason)));
+        } else if let Some(index) = rejections.iter().rposition(|rejection| rejection.0 == address) {
+            qjs::JS_FreeValue(context, rejections.remove(index).1);
+        }
+    };
+    // SAFETY: this frame has nothing to drop.
+    unsafe { engine.call_host(record) };
 }
 
 /// The `valueOf` of the engine's `Error.stackTraceLimit`, which the engine calls whenever it creates an error.

@@ -52,7 +52,9 @@ pub(super) struct Engine {
     pub(super) has_rejected_promise: Cell<bool>,
     /// How many of those promises still have no handler.
     pub(super) unhandled_rejection_count: Cell<u32>,
-    has_snapshot: Cell<bool>,
+    /// Before the snapshot, the address of each such promise, with a reference to its reason.
+    pub(super) unhandled_rejections: RefCell<Vec<(usize, qjs::JSValue)>>,
+    pub(super) has_snapshot: Cell<bool>,
     pinned_values: RefCell<Vec<qjs::JSValue>>,
     pinned_atoms: RefCell<Vec<qjs::JSAtom>>,
     /// The text of each pinned atom, indexed by the engine's number for it. It omits possible array indexes.
@@ -157,6 +159,7 @@ impl Runtime {
             plain_prototypes: Cell::new([0; 2]),
             has_rejected_promise: Cell::new(false),
             unhandled_rejection_count: Cell::new(0),
+            unhandled_rejections: RefCell::default(),
             has_snapshot: Cell::new(false),
             pinned_values: RefCell::default(),
             pinned_atoms: RefCell::default(),
@@ -372,6 +375,13 @@ impl<'s> Scope<'s> {
     /// Returns how many promises were rejected, and have got no handler since.
     pub(crate) fn count_unhandled_rejections(self) -> u32 {
         self.engine.unhandled_rejection_count.get()
+    }
+
+    /// Returns the reason of the first promise that was rejected before the snapshot, and has got no handler since.
+    pub(crate) fn find_unhandled_rejection(self) -> Option<Value<'s>> {
+        let &(_, reason) = self.engine.unhandled_rejections.borrow().first()?;
+        // SAFETY: the list holds a reference to the reason.
+        Some(unsafe { Value::from_borrowed(self, reason) })
     }
 
     /// Runs promise callbacks until none waits.

@@ -112,6 +112,32 @@ fn a_bad_top_level_refuses_the_deploy() {
         ),
         ("export const a = query({ handler() {} }); export const b = a;", "exported as a and b", ""),
         ("export const a = query({ args: { b: t.float().default(NaN) }, handler() {} });", "NaN", ""),
+        (
+            "export const a = query({ args: { b: t.json().default({ c: [5n] }) }, handler() {} });",
+            "type bigint, expected json",
+            "",
+        ),
+        (
+            "export const a = query({ args: { b: t.nullable(t.string()).default(5n) }, handler() {} });",
+            "type bigint, expected string",
+            "",
+        ),
+        (
+            "export const a = query({ args: { b: t.array(t.object({ c: t.bytes() })).default([{ c: 1234n }]) }, handler() {} });",
+            "type bigint, expected bytes",
+            "",
+        ),
+        (
+            "export const a = query({ args: { b: t.json().default(new Uint8Array(1)) }, handler() {} });",
+            "type bytes, expected json",
+            "",
+        ),
+        ("\nPromise.reject(new Error('broken'));", "broken", "app.ts:2:"),
+        (
+            "Promise.reject(new Error('handled')).catch(() => {});\n(async () => { await 1; throw new Error('broken'); })();",
+            "broken",
+            "app.ts:2:",
+        ),
         ("for (;;);", "limit of 1000 ms", ""),
         ("(function recurse() { recurse() })();", "bytes of stack", "app.ts:1:"),
     ];

@@ -43,6 +43,23 @@ fn a_top_level_that_detects_a_newer_global_still_loads() {
 }
 
 #[test]
+fn only_a_new_deploy_is_refused_for_an_unhandled_rejection() {
+    let top_level = "Promise.reject(new Error('broken'));";
+    check_result(store_application(top_level, "1").call("read", "{}"), "1", top_level);
+
+    let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::create_empty());
+    std::fs::write(directory.path().join("app.ts"), format!("export {{}}; {top_level}")).unwrap();
+    let bundle = curlew_bundler::bundle_application(directory.path()).unwrap();
+    fixture.interpreter.describe_bundle(&bundle.code, &bundle.source_map).unwrap_err();
+    let earlier_code = bundle.code.replace("refusesUnhandledRejections: true,", "");
+    fixture.interpreter.describe_bundle(&earlier_code, &bundle.source_map).unwrap();
+
+    fixture
+        .deploy_source("const late = Promise.reject(1); (async () => { await 1; late.catch(() => {}); })();")
+        .unwrap();
+}
+
+#[test]
 fn a_new_deploy_gets_only_the_current_globals() {
     let error =
         Fixture::create_empty().deploy_source(&format!("globalThis.compare = {COMPARE};")).unwrap_err();

@@ -218,12 +218,26 @@ impl<'a> Checker<'a> {
         depth: usize,
     ) -> Result<(), TypeError> {
         msgpack::write_map_len(self.output, length);
-        (0..length).try_for_each(|_| {
+        let mut keys: SmallVec<[&str; 8]> = SmallVec::new();
+        for _ in 0..length {
             let key = reader.read_key()?;
             msgpack::write_str(self.output, key);
-            self.check_next(&Type::Json, reader, depth + 1).map_err(|error| error.in_field(key))
-        })
+            self.check_next(&Type::Json, reader, depth + 1).map_err(|error| error.in_field(key))?;
+            // A procedure cannot repeat a key, and a stored value that does must stay readable.
+            if self.dialect != Dialect::Native {
+                keys.push(key);
+            }
+        }
+        keys.sort_unstable();
+        match keys.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err(create_duplicate_error(pair[0])),
+            None => Ok(()),
+        }
     }
+}
+
+fn create_duplicate_error(key: &str) -> TypeError {
+    TypeError::new("the field once", "a duplicate field").in_field(key)
 }
 
 /// Returns the value of a missing field of type `value_type`, or the error for a required one.
@@ -321,7 +335,7 @@ pub(crate) fn visit_fields<'a, F>(
         (*reader, next_index) = (lookahead, index + 1);
         match index.checked_sub(visited_count).map(|index| &mut values[index]) {
             Some(slot @ None) => *slot = Some(*reader),
-            _ => return Err(TypeError::new("the field once", "a duplicate field").in_field(key)),
+            _ => return Err(create_duplicate_error(key)),
         }
         // `visit` checks the value.
         reader.skip_trusted_value().map_err(|error| TypeError::from(error).in_field(key))?;

@@ -43,6 +43,22 @@ fn fields_are_ordered_and_defaults_are_filled() {
 }
 
 #[test]
+fn a_json_value_may_repeat_a_key_only_if_it_is_stored() {
+    for (text, path) in
+        [(r#"{"a":1,"b":2,"a":3}"#, "args.a"), (r#"[{"a":{"b":1,"\u0062":1}}]"#, "args[0].a.b")]
+    {
+        let payload = Payload::from_json(text).unwrap();
+        for dialect in [Dialect::Json, Dialect::MessagePack] {
+            let error = check_payload(&Type::Json, &payload.0, dialect).unwrap_err().in_field("args");
+            assert_eq!(error.to_string(), format!("{path}: expected the field once, got a duplicate field"));
+        }
+        assert_eq!(check_payload(&Type::Json, &payload.0, Dialect::Native).as_ref(), Ok(&payload));
+    }
+    let text = r#"{"b":{"b":1,"a":2},"a":[{"a":3},{"a":4}]}"#;
+    assert_eq!(check_json(&Type::Json, text).as_deref(), Ok(text));
+}
+
+#[test]
 fn errors_name_the_path_the_expected_type_and_the_value() {
     for (text, expected) in [
         (
