@@ -3,6 +3,7 @@ import {
   addJob,
   computeTotals,
   createIds,
+  describeDuration,
   findCells,
   formatDuration,
   formatTimes,
@@ -44,8 +45,21 @@ test("decimal.js and lodash-es compute", (app) => {
   expect(app.query(computeTotals)).toEqual(["0.3", { 0: [2], 1: [1, 3] }]);
 });
 
-test("known issue: luxon formats a duration", (app) => {
-  const text = app.query(formatDuration);
-  // The fix of the bug removes the outer `expect`.
-  expect(() => expect(text).toBe("1:30")).toThrow();
+test("luxon formats a duration", (app) => {
+  for (const [hours, format, expected] of [
+    [1.5, "hh:mm:ss", "01:30:00"],
+    [-1.5, "h:mm", "-1:-30"],
+    [1200, "h", "1200"],
+    [1.0005, "hh", "01.001"],
+    [0.9996, "h", "1"],
+    [0.0005, "h", "0.001"],
+    [0.00004, "h", "0"],
+  ] as const) {
+    expect(app.query(formatDuration, { hours, format })).toBe(expected);
+  }
+  expect(app.query(formatDuration, { hours: 2, format: "h", signMode: "all" })).toBe("+2");
+  expect(app.query(describeDuration)).toEqual([
+    "1:30",
+    "TypeError: Intl.NumberFormat does not support style, because there is no locale data",
+  ]);
 });

@@ -67,11 +67,18 @@ export const computeTotals = query({
 });
 
 export const formatDuration = query({
+  args: { hours: t.float(), format: t.string(), signMode: t.enum(["negative", "all"]).default("negative") },
+  handler: (_, { hours, format, signMode }) =>
+    Duration.fromObject({ hours }).toFormat(format, { floor: false, signMode }),
+});
+
+export const describeDuration = query({
   handler() {
+    const duration = Duration.fromMillis(5_400_000);
     try {
-      return Duration.fromMillis(5_400_000).toFormat("h:mm");
+      return duration.toHuman();
     } catch (error) {
-      return String(error);
+      return [duration.toFormat("h:mm"), String(error)];
     }
   },
 });
