@@ -22,7 +22,8 @@ packages, lodash, luxon, mathjs, d3 and zod among them, deployed and gave the sa
 
 ## What remains
 
-Each has a test that is expected to fail.
+Both were fixed later: see [sloppy mode](commonjs-sloppy-mode.md), which replaced the accessors on `arguments`, and
+[computed functions](computed-function-loses-namespace.md).
 
 - A plain call of a sloppy function gets no `this`, and an assignment to an undeclared variable throws. A change to `arguments` through
   another name does not reach the parameter. `a_commonjs_module_without_use_strict_runs_in_sloppy_mode`.

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use rolldown::{
     AttachDebugInfo, Bundler, BundlerOptions, CodeSplittingMode, ExperimentalOptions, OutputFormat, Platform,
@@ -10,9 +11,10 @@ use rolldown::{
 use rolldown_common::{InlineConstOption, OptimizationOption, Output};
 use rolldown_error::{BuildDiagnostic, DiagnosticOptions, EventKind};
 
+use crate::commonjs::restore_directives;
 use crate::plugin::AliasPlugin;
 use crate::pruning::prune_packages;
-use crate::receivers::{ReceiverPass, find_receiver_uses};
+use crate::receivers::{ReceiverPass, find_receiver_names};
 use crate::{Bundle, BundleError};
 
 /// The embedded package's name, which is also the directory of its modules in source maps.
@@ -43,7 +45,13 @@ pub(crate) fn build_bundle(
         .map(|&(specifier, path)| Ok((specifier.to_owned(), resolve_module_id(path)?)))
         .collect::<Result<Vec<_>, BundleError>>()?;
     let embedded_prefix = format!("{}/", directory.join(SERVER_PACKAGE).display());
-    let mut plugin = AliasPlugin { aliases, embedded_prefix, receiver_pass: ReceiverPass::Unchanged };
+    let mut plugin = AliasPlugin {
+        aliases,
+        embedded_prefix,
+        receiver_pass: ReceiverPass::Unchanged,
+        adapts_commonjs: matches!(target, Target::Interpreter(_)),
+        has_namespace: Arc::default(),
+    };
     let input = match target {
         Target::Browser => entry_id,
         Target::Interpreter(entry_module) => {
@@ -121,7 +129,7 @@ fn create_options(input: String, directory: &Path, target: Target) -> BundlerOpt
     }
 }
 
-/// Builds the bundle, and builds it again if a function that reads `this` has lost its module's namespace.
+/// Builds the bundle, and builds it again if a function that may read `this` has lost its module's namespace.
 async fn link_modules(
     options: BundlerOptions,
     plugin: AliasPlugin,
@@ -131,10 +139,10 @@ async fn link_modules(
         run_rolldown(options.clone(), AliasPlugin { receiver_pass, ..plugin.clone() }, directory)
     };
     let bundle = run_pass(ReceiverPass::Unchanged).await?;
-    if !find_receiver_uses(&bundle.code).has_plain_call {
+    if !plugin.has_namespace.load(Ordering::Relaxed) {
         return Ok(bundle);
     }
-    let names = find_receiver_uses(&run_pass(ReceiverPass::Probe).await?.code).member_names;
+    let names = find_receiver_names(&run_pass(ReceiverPass::Probe).await?.code);
     if names.is_empty() { Ok(bundle) } else { run_pass(ReceiverPass::Keep(names)).await }
 }
 
@@ -171,7 +179,9 @@ async fn run_rolldown(
             EventKind::UnresolvedImport | EventKind::ToleratedTransform | EventKind::UnsupportedFeatureError
         )
     });
-    if output.warnings.iter().any(is_unresolved_import) && resolves_without_dead_code(options, plugin).await {
+    if output.warnings.iter().any(is_unresolved_import)
+        && resolves_without_dead_code(options, plugin.clone()).await
+    {
         output.warnings.retain(|warning| !is_unresolved_import(warning));
     }
     if !output.warnings.is_empty() {
@@ -182,8 +192,9 @@ async fn run_rolldown(
         Output::Asset(_) => None,
     });
     let chunk = chunk.expect("one entry without code splitting produces one chunk");
-    let (code, map) =
-        prune_packages(chunk, directory).unwrap_or_else(|| (chunk.code.clone(), chunk.map.clone()));
+    let (code, map) = prune_packages(chunk, directory, &plugin.receiver_pass)
+        .unwrap_or_else(|| (chunk.code.clone(), chunk.map.clone()));
+    let code = restore_directives(&code);
     Ok(Bundle { code, source_map: map.map(|map| map.to_json_string()).unwrap_or_default(), input_files })
 }
 

@@ -1,9 +1,10 @@
 //! Bundles TypeScript and its npm packages into one script, without Node.
 
 mod build;
+mod commonjs;
 mod conversions;
 mod lowering;
-mod mapped_arguments;
+mod namespace_objects;
 mod normalization;
 mod packages;
 mod plugin;

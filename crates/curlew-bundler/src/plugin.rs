@@ -1,6 +1,8 @@
 //! The hooks into rolldown: they resolve aliases and the embedded `@curlew/server`, and prepare each module.
 
 use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use oxc::span::SourceType;
 use rolldown::ModuleType;
@@ -13,11 +15,11 @@ use rolldown::plugin::{
 use rolldown_common::RUNTIME_MODULE_KEY;
 use string_wizard::{Hires, SourceMapOptions};
 
+use crate::commonjs::adapt_commonjs_module;
 use crate::lowering::lower_declarations;
-use crate::mapped_arguments::map_arguments;
 use crate::normalization::normalize_program;
 use crate::packages::load_adapted_package;
-use crate::receivers::ReceiverPass;
+use crate::receivers::{ReceiverPass, declares_namespace};
 
 macro_rules! embed_modules {
     ($($name:literal),*) => {
@@ -48,9 +50,20 @@ const SERVER_MODULES: &[(&str, &str)] = embed_modules!(
     "types"
 );
 
-/// rolldown's `require` returns the partial exports of a module that has thrown. Node runs that module again.
-const REQUIRE_TEXT: &str = "mod || (cb((mod = { exports: {} }).exports, mod), cb = null)";
-const RETRYING_REQUIRE_TEXT: &str = "mod || (() => { try { cb((mod = { exports: {} }).exports, mod); cb = null; } finally { if (cb) mod = null; } })()";
+/// Texts of rolldown's runtime module, and their replacements.
+const RUNTIME_EDITS: [(&str, &str); 3] = [
+    // Its `require` returns the partial exports of a module that has thrown. Node runs that module again.
+    (
+        "mod || (cb((mod = { exports: {} }).exports, mod), cb = null)",
+        "mod || (() => { try { cb((mod = { exports: {} }).exports, mod); cb = null; } finally { if (cb) mod = null; } })()",
+    ),
+    // A namespace has no prototype. That of a CommonJS module keeps any other, from which named imports can be read.
+    ("let target = {};", "let target = __create(null);"),
+    (
+        "mod != null ? __create(__getProtoOf(mod)) : {}",
+        "__create(Object(mod) !== mod || [Object.prototype, Function.prototype].includes(__getProtoOf(mod)) ? null : __getProtoOf(mod))",
+    ),
+];
 
 /// A rolldown plugin that maps import specifiers to module ids, and loads the embedded modules.
 #[derive(Clone, Debug)]
@@ -61,6 +74,10 @@ pub(crate) struct AliasPlugin {
     /// source map paths by relating each id to that directory.
     pub(crate) embedded_prefix: String,
     pub(crate) receiver_pass: ReceiverPass,
+    /// Whether the bundle runs in the interpreter. No browser runs a part of a module in sloppy mode.
+    pub(crate) adapts_commonjs: bool,
+    /// Set when a module outside `@curlew/server` gives a name to a namespace.
+    pub(crate) has_namespace: Arc<AtomicBool>,
 }
 
 impl AliasPlugin {
@@ -117,10 +134,11 @@ impl Plugin for AliasPlugin {
             ModuleType::Ts => lower_declarations(args.code, SourceType::ts()),
             ModuleType::Tsx => lower_declarations(args.code, SourceType::tsx()),
             _ if args.id == RUNTIME_MODULE_KEY => {
-                let code = args.code.replace(REQUIRE_TEXT, RETRYING_REQUIRE_TEXT);
+                let code = RUNTIME_EDITS
+                    .iter()
+                    .fold(args.code.to_string(), |code, (text, replacement)| code.replace(text, replacement));
                 return Ok(Some(HookTransformOutput { code: Some(code), ..Default::default() }));
             }
-            ModuleType::Js if !args.id.ends_with(".mjs") => map_arguments(args.code),
             _ => None,
         };
         Ok(output.map(|output| {
@@ -142,6 +160,12 @@ impl Plugin for AliasPlugin {
         let is_json = *args.module_type == ModuleType::Json;
         args.ast.program.with_mut(|fields| {
             normalize_program(fields.allocator, fields.program, is_json);
+            if self.adapts_commonjs && *args.module_type == ModuleType::Js && args.id != RUNTIME_MODULE_KEY {
+                adapt_commonjs_module(fields.allocator, fields.program, args.id);
+            }
+            if !args.id.starts_with(&self.embedded_prefix) && declares_namespace(fields.program) {
+                self.has_namespace.store(true, Ordering::Relaxed);
+            }
             self.receiver_pass.rewrite_program(fields.allocator, fields.program);
         });
         Ok(args.ast)

@@ -1,4 +1,4 @@
-//! Removes the top-level statements of npm packages that the application cannot reach, and changes no other text.
+//! Removes the top-level statements of npm packages that the application cannot reach, and the getters of their exports.
 //!
 //! A large package relies on that: its unused parts read the time, or take longer to load than a top level may.
 //! rolldown's tree shaking is no substitute, because it also rewrites the code that stays.
@@ -7,8 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 use oxc::allocator::Allocator;
-use oxc::ast::ast::{BindingIdentifier, Expression, IdentifierReference, Program, Statement};
-use oxc::ast_visit::Visit;
+use oxc::ast::ast::{
+    BindingIdentifier, Expression, IdentifierReference, MemberExpression, ObjectProperty, Program, Statement,
+};
+use oxc::ast_visit::{Visit, walk};
 use oxc::parser::Parser;
 use oxc::semantic::{ScopeId, Scoping, SemanticBuilder, SymbolId};
 use oxc::span::{GetSpan, SourceType};
@@ -20,26 +22,42 @@ use rolldown_common::{OutputChunk, PackageJson};
 use rolldown_sourcemap::SourceMap;
 
 use crate::conversions::may_convert_object;
+use crate::namespace_objects::{match_namespace, replace_getter};
+use crate::receivers::ReceiverPass;
 
 /// rolldown's helper that restores the `name` of its first argument.
 pub(crate) const NAME_HELPER: &str = "__name";
 
 /// Returns the code and the source map of `chunk` without the unreachable statements, whose lines become empty.
 /// `None` means that `chunk` stays as it is.
-pub(crate) fn prune_packages(chunk: &OutputChunk, directory: &Path) -> Option<(String, Option<SourceMap>)> {
+pub(crate) fn prune_packages(
+    chunk: &OutputChunk,
+    directory: &Path,
+    receiver_pass: &ReceiverPass,
+) -> Option<(String, Option<SourceMap>)> {
     let modules = Some(locate_package_modules(chunk, directory)).filter(|modules| !modules.is_empty())?;
     let allocator = Allocator::default();
     let parsed = Parser::new(&allocator, &chunk.code, SourceType::cjs()).parse();
     let scoping = SemanticBuilder::new().build(&parsed.program).semantic.into_scoping();
     let (statements, scope_id) = get_top_level(&parsed.program).filter(|_| parsed.diagnostics.is_empty())?;
-    let is_reachable = TopLevel { scoping, scope_id }.mark_reachable(statements, &modules);
+    let mut top_level = TopLevel { scoping, scope_id, optional_receivers: HashMap::new() };
+    top_level.optional_receivers = top_level.list_optional_receivers(statements, receiver_pass);
+    let reachable = top_level.find_reachable(statements, &modules);
 
     let (mut code, mut offset) = (String::new(), 0);
-    for (statement, is_reachable) in statements.iter().zip(is_reachable) {
+    for (index, statement) in statements.iter().enumerate() {
         // The text starts with the statement's comments. The first one also has the start of the bundle's function.
         let text = &chunk.code[offset..statement.span().end as usize];
-        if is_reachable || offset == 0 {
-            code.push_str(text);
+        if reachable.contains(&Node::Statement(index)) || offset == 0 {
+            let mut start = offset;
+            for getter in match_namespace(statement).into_iter().flat_map(|(_, getters)| getters) {
+                if !reachable.contains(&Node::Getter(getter.span.start)) {
+                    let (range, replacement) = replace_getter(getter);
+                    code.extend([&chunk.code[start..range.start], replacement]);
+                    start = range.end;
+                }
+            }
+            code.push_str(&text[start - offset..]);
         } else {
             code.extend(text.matches(['\n', '\u{2028}', '\u{2029}']));
         }
@@ -121,17 +139,47 @@ enum Node {
     Statement(usize),
     Module(usize),
     Symbol(SymbolId),
+    /// The getter of a namespace object that starts at this offset.
+    Getter(u32),
     DirectEval,
 }
 
 struct TopLevel {
     scoping: Scoping,
     scope_id: ScopeId,
+    /// The statement and the getter of each member of a namespace that is called with it only as a precaution. Such a use
+    /// must not make the other exports reachable, because those of a large package read the time.
+    optional_receivers: HashMap<(SymbolId, String), [Node; 2]>,
 }
 
 impl TopLevel {
-    /// Returns whether each of `statements` must stay.
-    fn mark_reachable(&self, statements: &[Statement<'_>], modules: &[PackageModule]) -> Vec<bool> {
+    fn list_optional_receivers(
+        &self,
+        statements: &[Statement<'_>],
+        receiver_pass: &ReceiverPass,
+    ) -> HashMap<(SymbolId, String), [Node; 2]> {
+        let mut receivers = HashMap::new();
+        for (index, statement) in statements.iter().enumerate() {
+            let Some((id, getters)) = match_namespace(statement) else { continue };
+            for getter in getters {
+                if let Some(name) = getter.key.static_name().filter(|name| receiver_pass.is_precaution(name))
+                {
+                    let nodes = [Node::Statement(index), Node::Getter(getter.span.start)];
+                    receivers.insert((id.symbol_id(), name.into_owned()), nodes);
+                }
+            }
+        }
+        receivers
+    }
+
+    fn list_used_names(&self, getter: &ObjectProperty<'_>) -> Vec<Node> {
+        let mut names = NameCollector { top_level: self, declared: Vec::new(), used: Vec::new() };
+        names.visit_expression(&getter.value);
+        names.used
+    }
+
+    /// Returns what must stay of `statements`.
+    fn find_reachable(&self, statements: &[Statement<'_>], modules: &[PackageModule]) -> HashSet<Node> {
         let find_module = |offset: u32| {
             let index = modules.partition_point(|module| module.end <= offset as usize);
             modules.get(index).is_some_and(|module| module.start <= offset as usize).then_some(index)
@@ -143,6 +191,25 @@ impl TopLevel {
             let mut names = NameCollector { top_level: self, declared: Vec::new(), used: Vec::new() };
             names.visit_statement(statement);
             let NameCollector { declared, mut used, .. } = names;
+            if let Some((id, getters)) = match_namespace(statement) {
+                let (symbol, mut exports) = (Node::Symbol(id.symbol_id()), HashSet::new());
+                edges.entry(Node::DirectEval).or_default().push(symbol);
+                edges.entry(symbol).or_default().extend(module.map(Node::Module).into_iter().chain([node]));
+                for getter in getters {
+                    let (getter, targets) = (Node::Getter(getter.span.start), self.list_used_names(getter));
+                    // A getter stays if its export does, which is always so outside a package.
+                    let is_in_package =
+                        |target: &Node| matches!(*target, Node::Symbol(id) if find_owner(id).is_some());
+                    for source in [symbol, targets.iter().copied().find(is_in_package).unwrap_or(node)] {
+                        edges.entry(source).or_default().push(getter);
+                    }
+                    exports.extend(targets.iter().copied());
+                    edges.insert(getter, targets);
+                }
+                used.retain(|name| !exports.contains(name));
+                edges.insert(node, used);
+                continue;
+            }
             let is_own_symbol = |used: &Node| matches!(*used, Node::Symbol(id) if find_owner(id) == module);
             let is_declaration =
                 matches!(statement, Statement::FunctionDeclaration(_) | Statement::VariableDeclaration(_));
@@ -176,7 +243,7 @@ impl TopLevel {
             reachable.insert(node);
             pending.extend(edges.remove(&node).into_iter().flatten());
         }
-        (0..statements.len()).map(|index| reachable.contains(&Node::Statement(index))).collect()
+        reachable
     }
 
     fn find_symbol(&self, identifier: &IdentifierReference<'_>) -> Option<SymbolId> {
@@ -225,7 +292,7 @@ struct NameCollector<'t> {
 
 impl NameCollector<'_> {
     fn create_node(&self, symbol_id: SymbolId) -> Option<Node> {
-        let TopLevel { scoping, scope_id } = self.top_level;
+        let TopLevel { scoping, scope_id, .. } = self.top_level;
         (scoping.symbol_scope_id(symbol_id) == *scope_id).then_some(Node::Symbol(symbol_id))
     }
 }
@@ -233,6 +300,17 @@ impl NameCollector<'_> {
 impl<'a> Visit<'a> for NameCollector<'_> {
     fn visit_binding_identifier(&mut self, id: &BindingIdentifier<'a>) {
         self.declared.extend(self.create_node(id.symbol_id()));
+    }
+
+    fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {
+        let find_nodes = || {
+            let symbol_id = self.top_level.find_symbol(member.object().get_identifier_reference()?)?;
+            self.top_level.optional_receivers.get(&(symbol_id, member.static_property_name()?.to_owned()))
+        };
+        match find_nodes() {
+            Some(nodes) => self.used.extend(nodes),
+            None => walk::walk_member_expression(self, member),
+        }
     }
 
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {

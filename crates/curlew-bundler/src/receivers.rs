@@ -1,18 +1,20 @@
-//! Passes a module's namespace as `this` to the functions that read it. rolldown links `module.run()` as `run()`.
+//! Passes a module's namespace as `this` to the functions that may read it. rolldown links `module.run()` as `run()`.
 //!
-//! Only those calls keep their namespace, because its object makes every export of a package reachable. A probing build
-//! shows which they are.
+//! Only those calls keep their namespace. A probing build shows which they are.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use oxc::allocator::{Allocator, ReplaceWith};
 use oxc::ast::AstKind;
-use oxc::ast::ast::{CallExpression, Expression, MemberExpression, Program, TaggedTemplateExpression};
+use oxc::ast::ast::{
+    CallExpression, Expression, ImportDeclarationSpecifier, MemberExpression, Program, Statement,
+    TaggedTemplateExpression,
+};
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
-use oxc::semantic::SemanticBuilder;
-use oxc::span::{GetSpan, SPAN, SourceType};
+use oxc::semantic::{AstNode, Semantic, SemanticBuilder, SymbolId};
+use oxc::span::{GetSpan, SPAN, SourceType, Span};
 
 use crate::pruning::NAME_HELPER;
 
@@ -24,55 +26,95 @@ pub(crate) enum ReceiverPass {
     /// Each callee `object.name` becomes `("name", object.name)`. The output is not run.
     Probe,
     /// The calls of members with these names keep their object.
-    Keep(BTreeSet<String>),
+    Keep(BTreeMap<String, ReceiverUse>),
 }
 
-/// The uses of the functions of a linked bundle that read `this`.
-#[derive(Default)]
-pub(crate) struct ReceiverUses {
-    /// Whether one is called without an object.
-    pub has_plain_call: bool,
-    /// After [`ReceiverPass::Probe`], the member names under which one is called through a namespace.
-    pub member_names: BTreeSet<String>,
+/// What the source shows of an export's use of `this`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ReceiverUse {
+    /// Its value is computed at run time.
+    Unknown,
+    /// It is declared as a function that reads `this`.
+    Certain,
 }
 
-/// Returns how the bundle `code` calls its functions that read `this`.
-pub(crate) fn find_receiver_uses(code: &str) -> ReceiverUses {
+/// Returns whether `program` has `import * as name` or `export * as name`.
+pub(crate) fn declares_namespace(program: &Program<'_>) -> bool {
+    program.body.iter().any(|statement| match statement {
+        Statement::ImportDeclaration(import) => (import.specifiers.iter().flatten())
+            .any(|specifier| matches!(specifier, ImportDeclarationSpecifier::ImportNamespaceSpecifier(_))),
+        Statement::ExportAllDeclaration(export) => export.exported.is_some(),
+        _ => false,
+    })
+}
+
+/// Returns the member names under which `code`, from [`ReceiverPass::Probe`], calls an export that may read `this`.
+pub(crate) fn find_receiver_names(code: &str) -> BTreeMap<String, ReceiverUse> {
     let allocator = Allocator::default();
-    let parsed = Parser::new(&allocator, code, SourceType::mjs()).parse();
+    let parsed = Parser::new(&allocator, code, SourceType::cjs()).parse();
     let semantic = SemanticBuilder::new().with_build_nodes(true).build(&parsed.program).semantic;
-    let (nodes, mut symbol_ids, mut uses) = (semantic.nodes(), HashSet::new(), ReceiverUses::default());
-    for node in nodes.iter().filter(|node| matches!(node.kind(), AstKind::ThisExpression(_))) {
-        let mut ancestors = (nodes.ancestor_kinds(node.id()))
-            .skip_while(|kind| !matches!(kind, AstKind::Function(_) | AstKind::ClassBody(_)));
-        let Some(AstKind::Function(function)) = ancestors.next() else { continue };
-        symbol_ids.extend(function.id.as_ref().map(|id| id.symbol_id()));
-        let is_wrapper = |kind: &AstKind<'_>| match kind {
-            AstKind::CallExpression(call) => call.callee.is_specific_id(NAME_HELPER),
-            kind => matches!(kind, AstKind::ParenthesizedExpression(_)),
-        };
-        if let Some(AstKind::VariableDeclarator(variable)) = ancestors.find(|kind| !is_wrapper(kind)) {
-            symbol_ids.extend(variable.id.get_binding_identifier().map(|id| id.symbol_id()));
+    let readers: HashSet<_> =
+        semantic.nodes().iter().filter_map(|node| find_reader(&semantic, node)).collect();
+    let mut names = BTreeMap::new();
+    for node in semantic.nodes().iter() {
+        if let AstKind::SequenceExpression(sequence) = node.kind()
+            && let [Expression::StringLiteral(name), Expression::Identifier(callee)] =
+                &sequence.expressions[..]
+            && let Some(symbol_id) = semantic.scoping().get_reference(callee.reference_id()).symbol_id()
+        {
+            let (scoping, function) = (semantic.scoping(), find_declared_function(&semantic, symbol_id));
+            let is_constant =
+                !scoping.symbol_is_mutated(symbol_id) && scoping.symbol_redeclarations(symbol_id).is_empty();
+            let receiver_use = match function {
+                Some(span) if readers.contains(&span) => ReceiverUse::Certain,
+                Some(_) if is_constant => continue,
+                _ => ReceiverUse::Unknown,
+            };
+            let entry = names.entry(name.value.to_string()).or_insert(receiver_use);
+            *entry = receiver_use.max(*entry);
         }
     }
-    for reference in symbol_ids.into_iter().flat_map(|id| semantic.scoping().get_resolved_references(id)) {
-        let span = nodes.kind(reference.node_id()).span();
-        match nodes.parent_kind(reference.node_id()) {
-            AstKind::CallExpression(call) => uses.has_plain_call |= call.span.start == span.start,
-            AstKind::TaggedTemplateExpression(_) => uses.has_plain_call = true,
-            AstKind::SequenceExpression(sequence) => match &sequence.expressions[..] {
-                [Expression::StringLiteral(name), _] => {
-                    uses.member_names.insert(name.value.to_string());
-                }
-                _ => uses.has_plain_call = true,
-            },
-            _ => {}
+    names
+}
+
+/// Returns the span of the function whose `this` is read by `node`, which is `this` or a direct `eval`.
+fn find_reader(semantic: &Semantic<'_>, node: &AstNode<'_>) -> Option<Span> {
+    let span = match node.kind() {
+        AstKind::ThisExpression(this) => this.span,
+        AstKind::CallExpression(call) if call.callee.is_specific_id("eval") => call.span,
+        _ => return None,
+    };
+    // A computed key of a class has the `this` of the code around the class.
+    let has_own_receiver = |kind: &AstKind<'_>| match kind {
+        AstKind::PropertyDefinition(property) => !property.key.span().contains_inclusive(span),
+        kind => matches!(kind, AstKind::Function(_) | AstKind::StaticBlock(_)),
+    };
+    Some(semantic.nodes().ancestor_kinds(node.id()).find(has_own_receiver)?.span())
+}
+
+/// Returns the span of the function with which `symbol_id` is declared.
+fn find_declared_function(semantic: &Semantic<'_>, symbol_id: SymbolId) -> Option<Span> {
+    let mut value = match semantic.symbol_declaration(symbol_id).kind() {
+        AstKind::Function(function) => return Some(function.span),
+        AstKind::VariableDeclarator(variable) if variable.id.is_binding_identifier() => {
+            variable.init.as_ref()?
         }
+        _ => return None,
+    };
+    if let Expression::CallExpression(call) = value.without_parentheses()
+        && call.callee.is_specific_id(NAME_HELPER)
+    {
+        value = call.arguments.first()?.as_expression()?;
     }
-    uses
+    Some(value.without_parentheses()).filter(|value| value.is_function()).map(GetSpan::span)
 }
 
 impl ReceiverPass {
+    /// Returns whether a call of the member `name` keeps its object only because its function is unknown.
+    pub fn is_precaution(&self, name: &str) -> bool {
+        matches!(self, Self::Keep(names) if names.get(name) == Some(&ReceiverUse::Unknown))
+    }
+
     pub fn rewrite_program<'a>(&self, allocator: &'a Allocator, program: &mut Program<'a>) {
         if !matches!(self, Self::Unchanged) {
             CalleeRewriter { pass: self, builder: AstBuilder::new(allocator) }.visit_program(program);
@@ -108,7 +150,7 @@ impl<'a> CalleeRewriter<'a, '_> {
         };
         match self.pass {
             // rolldown does not look into parentheses.
-            ReceiverPass::Keep(names) if names.contains(name) => {
+            ReceiverPass::Keep(names) if names.contains_key(name) => {
                 object.replace_with(|object| Expression::new_parenthesized_expression(SPAN, object, builder))
             }
             ReceiverPass::Probe => callee.replace_with(|callee| {

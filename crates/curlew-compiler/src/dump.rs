@@ -87,8 +87,8 @@ pub(crate) struct Bytecode<'a> {
     line: i32,
     column: i32,
     line_table: &'a [u8],
-    /// Whether it is strict code, and not `async`.
-    pub(crate) is_ordinary: bool,
+    pub(crate) is_strict: bool,
+    pub(crate) is_async: bool,
     pub(crate) is_generator: bool,
     pub(crate) is_derived_constructor: bool,
     pub(crate) stack_size: u32,

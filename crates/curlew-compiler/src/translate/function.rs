@@ -41,8 +41,8 @@ pub(super) fn translate_function<'d>(
     uses: &mut Uses<'d>,
 ) -> Result<Function> {
     let bytecode = unit.bytecode.filter(|bytecode| bytecode.stack_size <= MAX_STACK_SIZE).or_bail_out()?;
-    if !bytecode.is_ordinary {
-        uses.add_obstacle(0, "an async function or code that is not strict");
+    if bytecode.is_async {
+        uses.add_obstacle(0, "an async function");
         return bail_out();
     }
     if bytecode.is_generator
@@ -643,7 +643,15 @@ impl Translator<'_, '_, '_> {
             ("apply", 0 | 1) => {
                 Expression::Apply { is_construction: operand == 1, operands: self.emitter.pop_operands(3)? }
             }
-            ("push_this", _) => Expression::Input(CallInput::This),
+            ("push_this", _) => {
+                self.emitter.push_result(Expression::Input(CallInput::This));
+                // Sloppy code boxes any other receiver, or replaces it with the global object. Its other differences
+                // are operations that have no translation, and failed writes, which bail out.
+                if !self.bytecode.is_strict {
+                    self.require_top(Condition::Object);
+                }
+                return Ok(());
+            }
             ("rest", _) => Expression::Input(CallInput::RestArguments(operand as u16)),
             ("special_object", 2) => Expression::Input(CallInput::Function),
             ("special_object", 3) => Expression::Input(CallInput::NewTarget),

@@ -82,15 +82,99 @@ fn arguments_follows_the_parameters_only_in_a_sloppy_function() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a CommonJS module runs in strict mode")]
 fn a_commonjs_module_without_use_strict_runs_in_sloppy_mode() {
-    let module = "exports.describe = function () { return (function () { return typeof this; })(); };";
-    let result = deploy_with_module("describe.cjs", module, "{ describe }", "describe()").call("read", "{}");
-    assert_eq!(
-        format_result(Ok(result.unwrap())),
-        r#""object""#,
-        "known issue: a CommonJS module runs in strict mode"
-    );
+    for (body, sloppy_result, strict_result) in [
+        ("return (function () { return typeof this; })();", r#""object""#, r#""undefined""#),
+        ("return (function () { return this === globalThis; }).call(null);", "true", "false"),
+        ("return (function () { return this === 5; }).call(5);", "false", "true"),
+        ("total = a + 1; return total;", "10", "!procedure_failed: ReferenceError"),
+        ("var row = Object.freeze({ a: 1 }); row.a = 2; return row.a;", "1", "!procedure_failed: TypeError"),
+        ("try { a.size = 1; return 1; } catch (error) { return 2; }", "1", "2"),
+        ("return delete Object.freeze({ a: 1 }).a;", "false", "!procedure_failed: TypeError"),
+        ("var list = arguments; list[0] = 5; return a;", "5", "9"),
+        ("[arguments[0]] = [4]; return a;", "4", "9"),
+        ("if (a) { function query() {} } return typeof query;", r#""function""#, r#""undefined""#),
+        ("eval('var b = 1'); return typeof b;", r#""number""#, r#""undefined""#),
+        ("'use strict'; return (function () { return typeof this; })();", r#""undefined""#, r#""undefined""#),
+        (
+            "return (0, class { static read() { return typeof this; } }.read)();",
+            r#""undefined""#,
+            r#""undefined""#,
+        ),
+    ] {
+        for (name, directive, expected) in [
+            ("run.cjs", "", sloppy_result),
+            ("run.js", "", sloppy_result),
+            ("run.js", "'use strict';", strict_result),
+        ] {
+            let module = format!("{directive} exports.run = function (a) {{ {body} }};");
+            let mut fixture = deploy_with_module(name, &module, "{ run }", "run(9)");
+            check_result(fixture.call("read", "{}"), expected, &format!("{name}: {module}"));
+        }
+    }
+}
+
+#[test]
+fn a_script_without_exports_is_commonjs_unless_its_package_says_otherwise() {
+    let index = "import './setup.js'; export const value = () => [globalThis.receiver, typeof require];";
+    let setup = "globalThis.receiver = (function () { return typeof this + typeof require; })();";
+    for (manifest, expected) in [
+        ("{}", r#"["objectfunction","undefined"]"#),
+        (r#"{ "type": "module" }"#, r#"["undefinedundefined","undefined"]"#),
+    ] {
+        let mut fixture = deploy_with_package(manifest, &[("index.js", index), ("setup.js", setup)]);
+        check_result(fixture.call("read", "{}"), expected, manifest);
+    }
+}
+
+#[test]
+fn a_sloppy_function_compiles_if_its_receiver_is_an_object() {
+    let module = "exports.rate = 2; exports.scale = function (a) { return a * (this.rate ?? 1); };";
+    for (call, expected, compiled_count) in [("fees.scale(3)", "6", 1), ("(0, fees.scale)(3)", "3", 0)] {
+        let mut fixture = deploy_with_module("fees.cjs", module, "fees", call);
+        check_result(fixture.call("read", "{}"), expected, call);
+        assert_eq!(fixture.interpreter.get_compiler().count_runs().compiled, compiled_count, "{call}");
+    }
+}
+
+#[test]
+fn require_is_a_function_in_a_commonjs_module() {
+    for (expression, expected) in [
+        ("typeof require === 'function' ? require('./limit.js') : 0", "7"),
+        ("typeof require !== 'undefined' && require.main === module", "false"),
+        ("typeof { require }.require", r#""function""#),
+        ("((require) => typeof require)(1)", r#""number""#),
+        (
+            "{ const load = require; try { load('fs'); } catch (error) { return error.code; } }",
+            r#""MODULE_NOT_FOUND""#,
+        ),
+    ] {
+        let index = format!("exports.value = () => {expression};");
+        let mut fixture =
+            deploy_with_package("{}", &[("index.js", &index), ("limit.js", "module.exports = 7;")]);
+        check_result(fixture.call("read", "{}"), expected, expression);
+    }
+}
+
+#[test]
+fn a_module_namespace_inherits_nothing() {
+    let expression =
+        "['size', 'constructor', 'toString', '__proto__'].map((name) => [name in sizes, typeof sizes[name]])";
+    let expected = r#"[[true,"number"],[false,"undefined"],[false,"undefined"],[false,"undefined"]]"#;
+    for (name, module) in [
+        ("sizes.ts", "export const size = 1;"),
+        ("sizes.json", r#"{ "size": 1 }"#),
+        ("sizes.cjs", "exports.size = 1;"),
+        ("sizes.cjs", "module.exports = () => {}; module.exports.size = 1;"),
+    ] {
+        check_result(
+            deploy_with_module(name, module, "* as sizes", expression).call("read", "{}"),
+            expected,
+            module,
+        );
+    }
+    let mut fixture = deploy_with_module("sizes.ts", "export const size = 1;", "* as sizes", "sizes");
+    check_result(fixture.call("read", "{}"), r#"{"size":1}"#, "a returned namespace");
 }
 
 /// Deploys an application whose query `read` returns `value` of the package `library`, which has `files` and `manifest`.
@@ -187,12 +271,42 @@ fn a_function_called_through_a_module_namespace_gets_it_as_this() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a computed function gets no namespace")]
 fn a_computed_function_called_through_a_module_namespace_gets_it_as_this() {
-    let module =
-        "export const rate = 2; export const getRate = (() => function () { return this?.rate ?? 0; })();";
-    let result = deploy_with_module("fees.js", module, "* as fees", "fees.getRate()").call("read", "{}");
-    assert_eq!(format_result(Ok(result.unwrap())), "2", "known issue: a computed function gets no namespace");
+    for declaration in [
+        "export const getRate = (() => function () { return this?.rate ?? 0; })();",
+        "function read() { return this?.rate ?? 0; } export const getRate = read;",
+        "export let getRate = () => 0; getRate = function () { return this?.rate ?? 0; };",
+        "export const { getRate } = { getRate() { return this?.rate ?? 0; } };",
+        "export function getRate() { return +Object.keys(new (class { [this?.rate ?? 0]; })())[0]; }",
+        "export function getRate() { return eval('this')?.rate ?? 0; }",
+    ] {
+        let module = format!("export const rate = 2; {declaration}");
+        let result = deploy_with_module("fees.js", &module, "* as fees", "fees.getRate()").call("read", "{}");
+        check_result(result, "2", declaration);
+    }
+}
+
+/// Returns the result of `expression`, where `fees` is the namespace of a package's module with a computed function.
+fn call_computed_export(expression: &str) -> curlew_types::CallResult {
+    let fees =
+        "export const rate = 2; export const escape = 3; export const start = /* @__PURE__ */ Date.now();
+        export const read = (() => function (name) { return this?.[name] ?? 0; })();";
+    let index = format!("import * as fees from './fees.js'; export const value = () => {expression};");
+    deploy_with_package("{}", &[("index.js", &index), ("fees.js", fees)]).call("read", "{}")
+}
+
+#[test]
+fn the_namespace_of_a_computed_function_keeps_no_unused_export_of_a_package() {
+    check_result(call_computed_export("fees.read('rate') + fees.rate"), "4", "a used export");
+    let error = "!procedure_failed: ReferenceError: the bundle omits this unused export";
+    check_result(call_computed_export("fees.read('escape')"), error, "an export with the name of a global");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an export that only this reaches is omitted")]
+fn a_computed_function_of_a_package_reads_an_otherwise_unused_export() {
+    let result = format_result(call_computed_export("fees.read('rate')"));
+    assert_eq!(result, "2", "known issue: an export that only this reaches is omitted");
 }
 
 #[test]

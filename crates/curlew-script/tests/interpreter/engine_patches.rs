@@ -412,6 +412,15 @@ fn proxy_invariants() {
 }
 
 #[test]
+fn sloppy_directive() {
+    check_scripts(&[(
+        "const sloppy = (() => { 'curlew sloppy mode'; return function () { return typeof this } })();
+         [sloppy(), (function () { return typeof this })()]",
+        r#"["object","undefined"]"#,
+    )]);
+}
+
+#[test]
 fn source_text() {
     check_scripts(&[
         (r"[new RegExp('\u2028').source, new RegExp('\\\n').source]", r#"["\\u2028","\\n"]"#),
