@@ -25,6 +25,18 @@ Such a resume costs a query thread 150 ms. `a_resume_succeeds_although_an_earlie
 
 The tester also saw a gap notice after a rolled-back rule that throws. That is intended, since the rule refused the caller for that time.
 
+## A member with a new session
+
+The same tester found a second regression. If the rule looks up a row for each token, such as a session, a resume with a newer token got a gap notice, where 0.4.0 sent the events.
+By its token alone, that caller looks like a new member whose claims name a new row.
+
+A node now remembers the tokens that its access functions have allowed. After a refusal it runs the rule with the subject's other tokens, on the first state and on the last refusing one.
+That opens nothing to a new member, or after an ended or revoked session. Ignoring refusals from before the token's issue time was rejected, because any new member can get a fresh token.
+
+It costs up to 8 MiB, and a lock and a copy of the claims for each join of a room whose function reads data. A token that expired after the cursor still counts, as it does for a rule
+that looks up the subject. The tests are `a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted` and
+`a_resume_with_the_token_of_a_new_session_gets_no_event_that_no_previous_one_permitted`.
+
 ## Open
 
 | Case | Why |
@@ -32,11 +44,11 @@ The tester also saw a gap notice after a rolled-back rule that throws. That is i
 | The access comes from a new token's roles or claims. | No state says what the subject's earlier tokens allowed. An issue time is no bound: every client that reconnects with a fresh token would lose its events. |
 | The grant is older than the undo log, which holds 8 MiB and nothing from before a checkpoint was loaded. The history holds 10 minutes. | A member of long standing looks the same. A gap notice for both would break resumes after each restart, and after seconds under load. |
 | The caller had access at its cursor, lost it and regained it. | Only a run on every state between would show that. |
-| The rule looks up a row for each token, such as a session, and the caller resumes with a newer token. It gets a gap notice, where 0.4.0 sent the events. | The tester found this. The node cannot tell it from a new member whose claims name a new row, so it hides the events. |
+| The rule looks up a row for each token, such as a session, and the caller resumes with a newer token on a node that does not remember the previous one. It gets a gap notice, where 0.4.0 sent the events. | That node cannot tell it from a new member whose claims name a new row, so it hides the events. |
 | The holder of a gateway credential has the new member's token. | The gateway omits the events, and a permit covers the room's history. |
 
 The first four need cursors that are signed for a subject and its rooms, which protocol 2 lacks.
 
 **Tests.** `a_resume_gets_no_event_from_before_its_access_was_granted`. Expected to fail, in the table's order: `a_resume_gets_no_event_from_before_its_subject_had_the_role`,
 `a_resume_gets_no_event_from_before_a_grant_that_has_left_the_undo_log`, `a_resume_gets_no_event_from_between_a_withdrawal_and_the_next_grant`,
-`a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted` and `a_permit_covers_no_event_from_before_its_token_had_access`.
+`a_node_that_has_not_seen_the_previous_session_sends_the_events_that_it_permitted` and `a_permit_covers_no_event_from_before_its_token_had_access`.

@@ -14,4 +14,4 @@ Keeping both bundles was rejected, because the deploy's check reserves memory fo
 **Cost.** For such an application, a resume can read events from before a grant that preceded the last deploy, or that the deploy made, as in 0.4.0. A listener whose withdrawal
 is searched across a deploy gets a gap notice in place of its last events.
 
-**Test.** `a_rule_of_the_previous_bundle_runs_only_if_both_bundles_fit`.
+**Tests.** `a_rule_of_the_previous_bundle_runs_only_if_both_bundles_fit`. `a_resume_finds_the_grant_of_a_deploy_whose_top_level_is_large` is expected to fail.

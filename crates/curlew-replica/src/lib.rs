@@ -14,6 +14,7 @@
 //! A node runs the machines on threads, and the simulator interleaves them on one.
 //! Either host must carry out what [`dispatch_outputs`] makes of a machine's outputs before it runs that machine again.
 
+mod allowed_tokens;
 mod applier;
 mod boot;
 mod bulk_sessions;

@@ -14,6 +14,7 @@ use curlew_types::limits::{MAX_PENDING_BYTES, MAX_QUERY_WAIT_MS, MAX_WAITING_QUE
 use curlew_types::{CallError, SystemCode};
 use parking_lot::Mutex;
 
+use crate::allowed_tokens::AllowedTokens;
 use crate::executor::BlamedWork;
 use crate::query_batch::{FinishedJob, JobBatch};
 use crate::query_worker::{QueryRequest, QueryWork};
@@ -59,6 +60,7 @@ struct QueueState {
     finished_jobs: Vec<FinishedJob>,
     waits: QueryWaits,
     blamed_work: BlamedWork,
+    allowed_tokens: AllowedTokens,
 }
 
 /// The jobs that have started, and how long they had waited.
@@ -129,6 +131,7 @@ impl QueryQueue {
             finished_jobs: Vec::new(),
             waits: QueryWaits::default(),
             blamed_work: BlamedWork::default(),
+            allowed_tokens: AllowedTokens::default(),
         })))
     }
 
@@ -154,6 +157,10 @@ impl QueryQueue {
     /// Makes the query or access function `id`, in which a node has crashed, fail instead of running.
     pub fn add_blame(&self, now: Duration, id: WorkId) {
         self.0.lock().blamed_work.insert(now, id);
+    }
+
+    pub(crate) fn get_allowed_tokens(&self) -> AllowedTokens {
+        self.0.lock().allowed_tokens.clone()
     }
 
     pub(crate) fn get_blamed_work(&self) -> BlamedWork {

@@ -14,6 +14,7 @@ use curlew_types::{
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::allowed_tokens::AllowedTokens;
 use crate::call::is_overloaded;
 use crate::call::{check_call, choose_share};
 use crate::executor::BlamedWork;
@@ -89,6 +90,7 @@ pub struct QueryWorker {
     interpreter: SharedInterpreter,
     random: ChaCha8Rng,
     failure_log: FailureLog,
+    allowed_tokens: AllowedTokens,
     /// The job that the next step runs, because the last one had outputs that must not wait for it.
     next_job: Option<Job>,
     /// The job that the last step ran, and its answer. The next step's time tells how long it took.
@@ -100,6 +102,7 @@ impl QueryWorker {
     pub fn new(queue: QueryQueue, interpreter: SharedInterpreter, seed: [u8; 32]) -> Self {
         let random = ChaCha8Rng::from_seed(seed);
         Self {
+            allowed_tokens: queue.get_allowed_tokens(),
             queue,
             batch: JobBatch::default(),
             interpreter,
@@ -135,7 +138,7 @@ impl QueryWorker {
         };
         let evaluation = interpreter.run_with_shared_limit(|interpreter| {
             let mut evaluator = request.create_evaluator(interpreter, &mut self.random, blamed_work);
-            Ok((request.evaluate(&mut evaluator)?, evaluator.has_timed_refusal))
+            Ok((request.evaluate(&mut evaluator, &self.allowed_tokens)?, evaluator.has_timed_refusal))
         });
         let (evaluation, has_timed_refusal) =
             evaluation.flatten().map_err(|error| request.work.clone().refuse(error, outbox)).ok()?;
@@ -195,16 +198,24 @@ impl QueryRequest {
         }))));
     }
 
-    fn evaluate(&self, evaluator: &mut RuleEvaluator<'_>) -> Result<Authorization, CallError> {
+    fn evaluate(
+        &self,
+        evaluator: &mut RuleEvaluator<'_>,
+        allowed_tokens: &AllowedTokens,
+    ) -> Result<Authorization, CallError> {
         let (refused, has_dependencies) = evaluator.check_rooms(&self.auth, &self.rooms)?;
         let late_grants = match self.work {
             QueryWork::Authorize(.., Some(cursor)) if cursor.epoch == self.version.epoch() => {
                 let refused_rooms = HashSet::<&RoomAddress>::from_iter(refused.iter().map(|(room, _)| room));
                 let allowed_rooms = self.rooms.iter().filter(|room| !refused_rooms.contains(room));
-                evaluator.list_late_grants(&self.auth, allowed_rooms, cursor.position)?
+                let other_tokens = allowed_tokens.list_other_tokens(&self.auth);
+                evaluator.list_late_grants(&self.auth, &other_tokens, allowed_rooms, cursor.position)?
             }
             _ => Vec::new(),
         };
+        if has_dependencies {
+            allowed_tokens.insert_token(&self.auth);
+        }
         let RuleEvaluator { interpreter, random, blamed_work, .. } = evaluator;
         let query = self.call.as_ref().filter(|_| refused.is_empty());
         let query_result = query.map(|(name, arguments)| {

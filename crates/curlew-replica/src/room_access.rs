@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_protocol::access::{AccessCheck, AccessResponse, AccessVerdict, GrantId, WithdrawalSearch};
+use curlew_protocol::access::{
+    AccessCheck, AccessResponse, AccessVerdict, GrantId, WithdrawalSearch, read_token_expiry_ms,
+};
 use curlew_protocol::link::LinkResponse;
 use curlew_script::{CallContext, Interpreter};
 use curlew_state::{ReadSet, ReadTracker, Transaction, Version};
@@ -72,10 +74,12 @@ impl RuleEvaluator<'_> {
 
     /// Returns those of the allowed `rooms` that refused `auth` at `after`, or else on the earliest later state that the
     /// node knows, each with the record before the one that granted access. A state on which the rule passes
-    /// [`PAST_STATE_TIME_LIMIT`] counts as unknown. It fails if the node has no memory for a rule.
+    /// [`PAST_STATE_TIME_LIMIT`] counts as unknown. A room is omitted if one of the subject's `other_tokens` had access
+    /// instead. It fails if the node has no memory for a rule.
     pub fn list_late_grants<'r>(
         &mut self,
         auth: &Auth,
+        other_tokens: &[Arc<Auth>],
         rooms: impl Iterator<Item = &'r RoomAddress>,
         after: Position,
     ) -> Result<Vec<(RoomAddress, Seq)>, CallError> {
@@ -85,7 +89,7 @@ impl RuleEvaluator<'_> {
         let (mut grants, mut first_seqs) = (Vec::new(), BTreeMap::new());
         for room in rooms {
             let first_seq = first_seqs.entry(get_room_name(room)).or_insert(first_seq);
-            let refused_seq = self.find_last_refusal(auth, room, first_seq)?;
+            let refused_seq = self.find_last_refusal(auth, other_tokens, room, first_seq)?;
             grants.extend(
                 refused_seq.filter(|seq| Position::end_of(*seq) > after).map(|seq| (room.clone(), seq)),
             );
@@ -94,10 +98,12 @@ impl RuleEvaluator<'_> {
     }
 
     /// Bisects the states from `first_seq` on for the first on which `room` allows `auth`. Returns the record before it,
-    /// if an earlier state refuses. A timeout moves `first_seq` past the states of the application that caused it.
+    /// if an earlier state refuses, unless one of `other_tokens` had access until then. A timeout moves `first_seq` past the
+    /// states of the application that caused it.
     fn find_last_refusal(
         &mut self,
         auth: &Auth,
+        other_tokens: &[Arc<Auth>],
         room: &str,
         first_seq: &mut u64,
     ) -> Result<Option<Seq>, CallError> {
@@ -123,7 +129,23 @@ impl RuleEvaluator<'_> {
             deadline = deadline.min(self.interpreter.read_clock() + GRANT_SEARCH_TIME_LIMIT);
         }
         // An unfinished search hides the events of all remaining candidates.
-        Ok(has_refusal.then(|| Seq(candidates.end - 1)))
+        let refused_seq = has_refusal.then(|| Seq(candidates.end - 1));
+        Ok(refused_seq.filter(|&refused_seq| {
+            let seqs = [Seq(*first_seq), refused_seq];
+            !other_tokens.iter().any(|token| self.is_token_allowed(token, room, seqs, deadline))
+        }))
+    }
+
+    /// Returns whether `room` allows `token` after both records `seqs`, by runs that start before `deadline`. The token
+    /// must not have expired by the first of them, and must not be revoked.
+    fn is_token_allowed(&mut self, token: &Auth, room: &str, seqs: [Seq; 2], deadline: Duration) -> bool {
+        let first_time_ms = self.version.read_past_state(seqs[0], |transaction| transaction.time_ms());
+        first_time_ms.is_some_and(|time_ms| time_ms < read_token_expiry_ms(token).unwrap_or(u64::MAX))
+            && self.version.check_revocation(token).is_ok()
+            && seqs.into_iter().all(|seq| {
+                self.interpreter.read_clock() < deadline
+                    && self.run_past_rule(seq, token, room, PAST_STATE_TIME_LIMIT) == Some(Ok(()))
+            })
     }
 
     /// Returns what the verdict depends on, if the rule of the room at `address` allows `auth`.

@@ -9,7 +9,7 @@ use curlew_protocol::link::LinkResponse;
 use curlew_queue::Share;
 use curlew_script::TopLevelBudget;
 use curlew_state::{State, StateConfig, Version};
-use curlew_types::{Auth, Position};
+use curlew_types::{Auth, Payload, Position};
 
 use super::executor::Leader;
 use super::slow_calls::create_interpreter;
@@ -170,38 +170,57 @@ fn a_slow_rule_runs_only_briefly_beside_other_callers_checks() {
     assert_eq!(clock.get(), Duration::from_millis(100), "the whole rule takes 900 ms");
 }
 
-#[test]
-fn a_rule_of_the_previous_bundle_runs_only_if_both_bundles_fit() {
-    // Each run of a top level takes 100 ms. Only the previous rule refuses.
-    let create_source = |is_allowed: bool| {
+/// Resumes five times from before a deploy that grants access, on an interpreter with `share_bytes` for top levels.
+/// Returns how many top levels have run, and whether each resume has found the grant.
+fn resume_across_deploy(share_bytes: usize, other_tokens: &[Arc<Auth>]) -> (u128, bool) {
+    let create_source = |result: &str| {
         format!(
             r#"import {{ room }} from "@curlew/server";
             console.log("slow");
-            export const team = room({{ key: null, access: () => {is_allowed} }});"#
+            export const team = room({{ key: null, access: (ctx) => {result} }});"#
         )
     };
     let mut state = State::new();
     state.set_epoch(EPOCH, StateConfig::default());
-    let mut state = deploy_source(state, &create_source(false), "", 0);
+    let mut state = deploy_source(state, &create_source("ctx.auth.roles.length > 0"), "", 0);
     let after = Position { seq: state.publish().seq(), index: 0 };
-    let version = deploy_source(state, &create_source(true), "", 1).publish();
+    let version = deploy_source(state, &create_source("true"), "", 1).publish();
     let (auth, rooms) = (Auth { subject: Some("ann".into()), ..Auth::ANONYMOUS }, ["team".into()]);
-    for (share_bytes, expected_load_count, expected_grant_count) in [(usize::MAX, 2, 1), (1, 1, 0)] {
-        let clock = Rc::default();
-        let interpreter = Rc::into_inner(create_interpreter(Rc::clone(&clock))).unwrap().into_inner();
-        let mut evaluator = RuleEvaluator {
-            version: &version,
-            time_ms: START_MS,
-            interpreter: &mut interpreter.with_top_level_budget(TopLevelBudget::new(share_bytes, usize::MAX)),
-            random: &mut rand::SeedableRng::seed_from_u64(0),
-            blamed_work: &Default::default(),
-            has_timed_refusal: false,
-        };
-        for _ in 0..5 {
-            assert_eq!(evaluator.check_rooms(&auth, &rooms).unwrap().0, []);
-            let grants = evaluator.list_late_grants(&auth, rooms.iter(), after).unwrap();
-            assert_eq!(clock.get().as_millis() / 100, expected_load_count, "share of {share_bytes}");
-            assert_eq!(grants.len(), expected_grant_count);
-        }
+    let clock = Rc::default();
+    let interpreter = Rc::into_inner(create_interpreter(Rc::clone(&clock))).unwrap().into_inner();
+    let mut evaluator = RuleEvaluator {
+        version: &version,
+        time_ms: START_MS,
+        interpreter: &mut interpreter.with_top_level_budget(TopLevelBudget::new(share_bytes, usize::MAX)),
+        random: &mut rand::SeedableRng::seed_from_u64(0),
+        blamed_work: &Default::default(),
+        has_timed_refusal: false,
+    };
+    let grant_counts = [(); 5].map(|()| {
+        assert_eq!(evaluator.check_rooms(&auth, &rooms).unwrap().0, []);
+        evaluator.list_late_grants(&auth, other_tokens, rooms.iter(), after).unwrap().len()
+    });
+    (clock.get().as_millis() / 100, grant_counts == [1; 5])
+}
+
+#[test]
+fn a_rule_of_the_previous_bundle_runs_only_if_both_bundles_fit() {
+    assert_eq!(resume_across_deploy(usize::MAX, &[]), (2, true));
+    assert_eq!(resume_across_deploy(1, &[]).0, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large top level hides a grant")]
+fn a_resume_finds_the_grant_of_a_deploy_whose_top_level_is_large() {
+    assert!(resume_across_deploy(1, &[]).1, "known issue: a large top level hides a grant");
+}
+
+#[test]
+fn an_earlier_token_covers_a_resume_only_if_it_had_not_expired_at_the_cursor() {
+    for (expiry_ms, expects_grant) in [(START_MS + 1_000, false), (START_MS - 1_000, true)] {
+        let claims = Payload::from_value(&serde_json::json!({ "exp": expiry_ms / 1_000 })).unwrap();
+        let token =
+            Auth { subject: Some("ann".into()), roles: vec!["member".into()], claims, ..Auth::ANONYMOUS };
+        assert_eq!(resume_across_deploy(usize::MAX, &[token.into()]).1, expects_grant, "exp {expiry_ms} ms");
     }
 }

@@ -396,21 +396,76 @@ fn a_resume_gets_no_event_from_before_its_subject_had_the_role() {
     assert_ne!(text, "before", "known issue: a new role reads earlier events");
 }
 
-/// A role stands for the claim that names a token's session.
+/// Deploys a `desk` whose rule looks up a token's session. A role stands for the claim that names that session.
+fn start_session_application() -> (LocalCluster, Caller) {
+    let (cluster, admin) = start_application(1);
+    let source = SOURCE.replace("prefix: [ctx.auth.subject]", "prefix: [ctx.auth.roles[0]]")
+        + r#"export const revoke = mutation({ handler: (ctx) => ctx.revoke("ann") });"#;
+    cluster.deploy(create_application(&source).path()).unwrap();
+    (cluster, admin)
+}
+
+/// Writes the session row `id`, and returns a token of `subject` for it.
+fn start_session((cluster, admin): &(LocalCluster, Caller), subject: &str, id: u32, name: &str) -> String {
+    admin.call("putSeat", json!({"id": id, "subject": name, "isActive": true}));
+    mint_token(&read_secret(cluster), subject, name)
+}
+
+#[test]
+fn a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted() {
+    let fixture @ (cluster, admin) = &start_session_application();
+    drop(join_rooms(&cluster.urls()[0], Some(&start_session(fixture, "ann", 1, "first")), &["desk"]));
+    // The second session replaces the row of the first, and the third adds one.
+    for (id, name) in [(1, "second"), (2, "third")] {
+        let cursor = post_for_cursor(admin, "lobby");
+        post_message(admin, &["desk"], "missed");
+        let token = start_session(fixture, "ann", id, name);
+        assert_eq!(read_first_resumed_text(fixture, &token, "desk", cursor), "missed");
+    }
+}
+
+#[test]
+fn a_resume_with_the_token_of_a_new_session_gets_no_event_that_no_previous_one_permitted() {
+    let fixture @ (cluster, admin) = &start_session_application();
+    let join_room = |token: &str, room| drop(join_rooms(&cluster.urls()[0], Some(token), &[room]));
+    let check_resume = |subject, name, cursor| {
+        post_message(admin, &["desk"], "hidden");
+        let token = start_session(fixture, subject, 9, name);
+        assert_eq!(read_first_resumed_text(fixture, &token, "desk", cursor), "last", "{name}");
+    };
+    join_room(&start_session(fixture, "ann", 1, "of ann"), "desk");
+    join_room(&mint_token(&read_secret(cluster), "eve", "without a row"), "team");
+    check_resume("eve", "of a new member", post_for_cursor(admin, "lobby"));
+
+    let cursor = post_for_cursor(admin, "lobby");
+    join_room(&start_session(fixture, "joe", 2, "later than the cursor"), "desk");
+    check_resume("joe", "after a later one", cursor);
+
+    join_room(&start_session(fixture, "bob", 3, "ended"), "desk");
+    let cursor = post_for_cursor(admin, "lobby");
+    admin.call("putSeat", json!({"id": 3, "subject": "ended", "isActive": false}));
+    check_resume("bob", "after an ended one", cursor);
+
+    let cursor = post_for_cursor(admin, "lobby");
+    admin.call("revoke", "{}");
+    let revoked_ms = read_unix_time_ms();
+    wait_until("a new token is later than the revocation", || read_unix_time_ms() > revoked_ms + 1_100);
+    check_resume("ann", "after a revoked one", cursor);
+}
+
+/// The restarted node stands for any that has not seen the previous token.
 #[test]
 #[should_panic(expected = "known issue: a token of a new session loses permitted events")]
-fn a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted() {
-    let fixture @ (cluster, admin) = &start_application(1);
-    let source = SOURCE.replace("prefix: [ctx.auth.subject]", "prefix: [ctx.auth.roles[0]]");
-    cluster.deploy(create_application(&source).path()).unwrap();
-    let start_session = |id, name| {
-        admin.call("putSeat", json!({"id": id, "subject": name, "isActive": true}));
-        mint_token(&read_secret(cluster), "ann", name)
-    };
-    drop(join_rooms(&cluster.urls()[0], Some(&start_session(1, "first")), &["desk"]));
-    let cursor = post_for_cursor(admin, "lobby");
-    post_message(admin, &["desk"], "missed");
-    let text = read_first_resumed_text(fixture, &start_session(2, "second"), "desk", cursor);
+fn a_node_that_has_not_seen_the_previous_session_sends_the_events_that_it_permitted() {
+    let mut fixture = start_session_application();
+    drop(join_rooms(&fixture.0.urls()[0], Some(&start_session(&fixture, "ann", 1, "first")), &["desk"]));
+    fixture.0.nodes_mut()[0].restart().unwrap();
+    fixture.0.wait_until_ready().unwrap();
+    fixture.1 = create_caller(&fixture.0, "root", "admin");
+    let cursor = post_for_cursor(&fixture.1, "lobby");
+    post_message(&fixture.1, &["desk"], "missed");
+    let text =
+        read_first_resumed_text(&fixture, &start_session(&fixture, "ann", 2, "second"), "desk", cursor);
     assert_eq!(text, "missed", "known issue: a token of a new session loses permitted events");
 }
 
