@@ -8,7 +8,7 @@ use crate::cluster_version::CLUSTER_VERSION_KEY;
 use crate::encoding::{Value, decode_value, encode_value};
 use crate::history::LegacySummary;
 use crate::outcome_budget::OutcomeBytes;
-use crate::store::{METADATA_TREE, ReadStore, WriteStore};
+use crate::store::{METADATA_TREE, RESTORE_TIME_KEY, ReadStore, WriteStore};
 use crate::{BatchId, SizeLimit, StateConfig, Version};
 
 /// The version of the layout of all trees. It is the first field of [`Metadata`].
@@ -19,9 +19,6 @@ pub(crate) const TEST_STATE_FORMAT_VERSION: u32 = 0x70;
 
 /// The key of [`EndedBranches`] in `METADATA_TREE`. It is absent in the first branch.
 const ENDED_BRANCHES_KEY: &[u8] = b"b";
-
-/// The key in `METADATA_TREE` of the time of the restore that created the cluster. It is absent after `init`.
-pub const RESTORE_TIME_KEY: &[u8] = b"e";
 
 /// The value of the empty key of `METADATA_TREE`. It changes with every record, so the applier keeps it decoded and
 /// stores it once for each published version.

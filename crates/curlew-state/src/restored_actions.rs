@@ -3,11 +3,11 @@
 
 use curlew_types::{Catalog, Name, TaskSchema};
 
+use crate::Version;
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value};
 use crate::pauses::{is_paused, is_paused_by_admin};
-use crate::store::{METADATA_TREE, ReadStore, Trees};
-use crate::{RESTORE_TIME_KEY, Version};
+use crate::store::{METADATA_TREE, RESTORE_TIME_KEY, ReadStore, Trees};
 
 const TABLE: BuiltinTable = BuiltinTable::ActionValues;
 /// In [`TABLE`], the time of the first record after the last lossy recovery. The value is empty until that record.

@@ -346,12 +346,11 @@ fn a_subject_whose_online_callback_was_skipped_gets_it_when_it_returns() {
 
 #[test]
 fn no_failure_skips_the_offline_callback_of_a_committed_online_callback() {
-    let events: [(fn(&mut Fixture), &str); 3] = [
-        (|_| {}, "drivers.onOffline"),
-        (Fixture::replace_leader, "drivers.onOffline"),
-        (|fixture| fixture.deploy_presences(&[COURIERS]), "couriers.onOffline"),
-    ];
-    for (run_event, expected) in events {
+    let events: [fn(&mut Fixture); 3] =
+        [|_| {}, Fixture::replace_leader, |fixture| fixture.deploy_presences(&[COURIERS])];
+    for (run_event, expected) in
+        events.into_iter().zip(["drivers.onOffline", "drivers.onOffline", "couriers.onOffline"])
+    {
         let mut fixture = Fixture::with_online_subject();
         fixture.fail_callbacks("");
         fixture.disconnect_subject(1, "ann");

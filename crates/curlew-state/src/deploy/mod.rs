@@ -4,6 +4,7 @@ mod backfill;
 mod catalog_history;
 mod cron;
 mod dropped_fields;
+mod presences;
 mod rollback;
 mod serials;
 mod staged;
@@ -24,6 +25,8 @@ pub(crate) use self::backfill::read_progress;
 use self::catalog_history::list_retained_catalogs;
 pub(crate) use self::dropped_fields::list_narrowed_tables;
 use self::dropped_fields::{clear_rows, find_step_end, find_uncleared_table, schedule_all_tables};
+use self::presences::check_dropped_presences;
+pub(crate) use self::presences::list_successors;
 pub(crate) use self::rollback::read_previous_catalog;
 use self::serials::list_serial_effects;
 pub(crate) use self::staged::{BackfillPace, StagedDeploy};
@@ -40,7 +43,6 @@ use crate::pauses::{
 use crate::restored_actions::list_actions_to_pause;
 use crate::rows::{delete_serial, get_index_tree, get_table_tree, initialize_serial};
 use crate::store::{BUNDLE_TREE, CATALOGS_TREE, ReadStore, Trees, WriteStore};
-use crate::transaction::check_dropped_presences;
 use crate::{Batch, CallOrigin, Effect, LoadError, Origin, Overlay};
 
 /// The keys of `BUNDLE_TREE`. The staged ones exist only while a deploy is in progress.

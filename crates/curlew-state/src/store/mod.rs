@@ -25,6 +25,8 @@ use crate::encoding::Key;
 
 /// One entry, with the empty key: the counters in `Metadata`.
 pub const METADATA_TREE: TreeId = 0;
+/// The key in `METADATA_TREE` of the time of the restore that created the cluster. It is absent after `init`.
+pub const RESTORE_TIME_KEY: &[u8] = b"e";
 /// The code and the source map of the deployed bundle.
 pub(crate) const BUNDLE_TREE: TreeId = 1;
 /// The sequence number of a recent deploy to its catalog. The last one is current.

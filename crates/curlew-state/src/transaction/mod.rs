@@ -27,7 +27,6 @@ use curlew_types::{
 
 pub use actions::ActionInputs;
 use buffers::{BorrowedBuffers, Buffers};
-pub(crate) use presence::check_dropped_presences;
 pub use tables::ScanOptions;
 pub use tasks::ScheduleOptions;
 pub use tracking::MissingTarget;
