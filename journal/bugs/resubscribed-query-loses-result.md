@@ -11,3 +11,10 @@ discards the rows that the next result reuses.
 
 Another live query of the same call now shows that result as `reloading`, where it showed `loading`. The other clients' watches cannot be
 subscribed again. `live-resubscription.test.ts` shows it.
+
+## The update of a mutation that committed meanwhile
+
+**Found by** a model's reading, as a lead, and then reproduced with a scripted node. A query showed an optimistic update, lost its listener, and was
+subscribed again after the mutation's reply. Its old result then lacked the update until the new one arrived, because a committed update ends once no
+view uses it. Now the retained result names the updates that it showed, and the new view adds those again that have committed. A query without a
+listener still shows no update. "the last result keeps an update only if its mutation commits unwatched" shows it.

@@ -101,7 +101,10 @@ export class LiveStore {
     const callKey = encodeCallKey(call);
     const view = this.viewsByCallKey.get(callKey) ?? new LiveView(call.name, callKey);
     this.viewsByCallKey.set(callKey, view);
-    if (retained) view.restoreResult(retained);
+    if (retained) {
+      view.restoreResult(retained);
+      this.updates.restoreCommittedUpdates(retained.updates);
+    }
     view.subscribers.add(subscriber);
     if (!this.isClosed) this.stopProbing ??= this.startProbing();
     // No listener runs before its `subscribe` has returned.

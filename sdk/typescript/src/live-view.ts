@@ -67,6 +67,8 @@ export interface RetainedResult {
   readonly state: WatchState;
   /** Nothing ends the optimistic updates of a call that is not watched, so it has none. */
   readonly snapshot: LiveQuerySnapshot<unknown>;
+  /** The updates that the view showed on top of the result. */
+  readonly updates: readonly OptimisticUpdate[];
 }
 
 export class LiveView {
@@ -111,6 +113,7 @@ export class LiveView {
         error: undefined,
         isOptimistic: false,
       },
+      updates: this.unreflectedUpdates,
     };
   }
 

@@ -80,6 +80,8 @@ interface Progress {
 export class OptimisticUpdates {
   private readonly progressByUpdate = new Map<OptimisticUpdate, Progress>();
   private readonly updatesByCallKey = new Map<string, Set<OptimisticUpdate>>();
+  /** The removed updates of committed mutations, which a retained result may still lack. */
+  private readonly progressByCommittedUpdate = new WeakMap<OptimisticUpdate, Progress>();
   private nextOrder = 0;
 
   get isEmpty(): boolean {
@@ -88,7 +90,19 @@ export class OptimisticUpdates {
 
   /** `position` precedes the mutation's first send. */
   addUpdate(update: OptimisticUpdate, mutation: PendingMutation, position: LivePosition): void {
-    this.progressByUpdate.set(update, { order: this.nextOrder++, mutation, excludedThrough: position });
+    this.insertUpdate(update, { order: this.nextOrder++, mutation, excludedThrough: position });
+  }
+
+  /** Adds those of `updates` again that `removeCommittedUpdates` has removed. */
+  restoreCommittedUpdates(updates: readonly OptimisticUpdate[]): void {
+    for (const update of updates) {
+      const progress = this.progressByCommittedUpdate.get(update);
+      if (progress) this.insertUpdate(update, progress);
+    }
+  }
+
+  private insertUpdate(update: OptimisticUpdate, progress: Progress): void {
+    this.progressByUpdate.set(update, progress);
     for (const callKey of update.listCallKeys())
       this.updatesByCallKey.set(callKey, (this.updatesByCallKey.get(callKey) ?? new Set()).add(update));
   }
@@ -111,6 +125,7 @@ export class OptimisticUpdates {
 
   removeUpdate(update: OptimisticUpdate): void {
     this.progressByUpdate.delete(update);
+    this.progressByCommittedUpdate.delete(update);
     for (const callKey of update.listCallKeys()) {
       const updates = this.updatesByCallKey.get(callKey);
       if (updates?.delete(update) && updates.size === 0) this.updatesByCallKey.delete(callKey);
@@ -119,8 +134,11 @@ export class OptimisticUpdates {
 
   /** Removes the updates of committed mutations, except `usedUpdates`. */
   removeCommittedUpdates(usedUpdates: ReadonlySet<OptimisticUpdate>): void {
-    for (const [update, { includedFrom }] of this.progressByUpdate)
-      if (includedFrom && !usedUpdates.has(update)) this.removeUpdate(update);
+    for (const [update, progress] of this.progressByUpdate) {
+      if (!progress.includedFrom || usedUpdates.has(update)) continue;
+      this.removeUpdate(update);
+      this.progressByCommittedUpdate.set(update, progress);
+    }
   }
 
   /** Returns the updates of `callKeys` that a result at `position` does not reflect, in the order of their mutations. */

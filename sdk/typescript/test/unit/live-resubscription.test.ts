@@ -46,6 +46,26 @@ test("the last result gets optimistic updates before the new watch has loaded", 
   expect(query.getSnapshot()).toMatchObject({ status: "reloading", result: [7, 0], committedResult: [7] });
 });
 
+test.for(["commits", "fails"])(
+  "the last result keeps an update only if its mutation %s unwatched",
+  async (end) => {
+    const harness = await LiveHarness.connect();
+    const { query, unsubscribe } = harness.watchQuery<number[]>("list");
+    harness.deliverResults(5, { list: [7] });
+    settleCall(harness.client.mutate("append", {}, { optimistic: appendZero }));
+    unsubscribe();
+    await vi.advanceTimersByTimeAsync(0);
+    const id = harness.takeMutationId();
+    const error = end === "fails" ? createErrorBody("failed", "rejected") : undefined;
+    harness.socket.deliverFrame({ reply: { id, ...(error && { error }), ...createPosition(6) } });
+    query.subscribe(() => {});
+    const result = end === "commits" ? [7, 0] : [7];
+    expect(query.getSnapshot()).toMatchObject({ status: "reloading", result, committedResult: [7] });
+    harness.deliverResults(6, { list: result });
+    expect(query.getSnapshot()).toMatchObject({ result, isOptimistic: false });
+  },
+);
+
 test("a join in a listener that a new epoch calls follows the resume", async () => {
   const harness = await LiveHarness.connect();
   harness.joinRooms(["feed"]);
