@@ -24,3 +24,12 @@ several promises were settled in this task.
 **Cost.** `query` and `mutate` settle two microtasks earlier. A change that the application makes after `close()` is not saved.
 
 **Tests.** In `test/unit/restored-state.test.ts`: "state that a task clears after close is not saved", the same for a handler, and the expected failure for a listener.
+
+## Why `close()` before the event is applied stays a gap notice
+
+The state is the offers `[7]`, and the event says that offer 7 is withdrawn. One listener closes the client and applies the event. Another, which
+ignores withdrawals, closes it and clears the state for a sign-out. In both runs `captureState` returns `[7]` at `close()` and `[]` afterwards. The
+next client must start from `[]` in the first, and from `[7]` in the second.
+
+Saving `[7]` with the previous cursor is right for both, if the client can prove that the event was not applied. But the next client then delivers the
+event to the same listener, which closes it again, so no client ever passes that event. The gap notice makes progress, and loses nothing silently.
