@@ -16,7 +16,7 @@ Now one flag starts set if the saved state has an owner, and only a proof clears
 the saved issuer, or a `welcome`. Until then nothing that earlier clients saved times out, is reported or is deleted, and new mutations are not
 saved. The proof restarts the timeouts. A `close()` that drops a mutation sets Kotlin's `storeError`, which fails every later `awaitSaved()`.
 
-## What remains
+## What remained
 
 A client that gets no token at all saves its mutations as the owner's. Refusing would stop every offline start whose provider needs the network,
 which release 0.4.0 serves, and nothing else can tell the users apart. Taking those mutations out of the store when a token of another issuer
@@ -28,8 +28,7 @@ TypeScript's `store.appState` shows the state. Both need a store that two users 
 An independent model tester of the fix ran 700 random histories of seven TypeScript clients on one store, of this release and of 0.4.0, online and
 offline, with fixed tokens and slow, failing or hanging providers. Once a node had accepted the owner, no mutation of the owner was lost, repeated or
 reordered. It found one more case: a store of 0.4.0 has no issuer, so the first token with an equal `sub` counts as the proof, even another login
-service's. That user's mutation then runs as the owner. It stays open, because distrusting such a store would keep every upgraded client from saving
-until it is online. "another service's user does not own a store that has no issuer" is expected to fail.
+service's. That user's mutation then runs as the owner.
 
 ## Cost and tests
 
@@ -37,3 +36,36 @@ Without the option `subject`, a mutation is saved only after the provider's firs
 
 `saved-subject.test.ts`, the core's `subjects.rs` and `a_save_fails_if_its_deferred_mutation_is_never_saved` show it. The conformance drivers have
 no store.
+
+## A store without an issuer
+
+Distrusting such a store had been rejected, because no upgraded client could then save until it was online. But saving needs no trust if the mutation
+says whose it is. Now the first token does not become the store's issuer. The client saves each mutation with that token's `iss`, also those that
+preceded the token. A client that a node has accepted fails, unsent, each restored mutation that has another issuer than its own. TypeScript and the
+Rust core both do this.
+
+That failure is reported with the call's arguments, although they may be the other user's. Dropping the call silently would hide the loss if the
+owner's issuer was renamed in between.
+
+**Cost.** Both formats have one more optional field, which 0.4.0 ignores. After the upgrade, restored mutations do not time out until the first
+`welcome`. A state of 0.4.0 that was never connected records only a `sub`, so two services' users leave the same bytes, and the first issuer owns it.
+
+The tests are "another service's user does not own a store that has no issuer" and its two neighbours in `saved-subject.test.ts`, and the last two of
+`subjects.rs`. They failed before the fix.
+
+## Kotlin's list of restored calls
+
+With a fixed token of another issuer, `restoredMutations` is now empty. After an issuer's renaming, the outcomes stay saved, and the next client lists
+them. `an_unverified_client_lists_no_restored_call` shows it.
+
+With a provider, the list stays open. Take two runs on one store with the option `ann`, in which the provider later returns a staff token or a
+driver's token. The constructor has the same inputs in both, and release 0.4.0 documents the list as complete when it returns. An empty list would
+hide the owner's outcomes from every client. A provider cannot be awaited there, since it may need the network.
+`a_client_whose_provider_gives_another_issuer_lists_no_restored_call` is expected to fail.
+
+## Why a client without a token stays open
+
+In one run, the owner starts offline, its provider fails, it saves a mutation and exits. In the other, a second user does the same on that store. The
+library gets the same key, the same options and the same error, so it writes the same bytes, and the cluster has seen neither. The owner's next client
+must send the mutation in the first run, since its save was confirmed. So it sends it in the second. Only the option `subject`, or a key for each user,
+makes the runs differ. Requiring the option would fail the offline starts that 0.4.0 serves.

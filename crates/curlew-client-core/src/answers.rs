@@ -163,6 +163,7 @@ impl ClientCore {
             resume: Resume::Done,
             unanswered_joins: BTreeMap::new(),
         });
+        self.abandon_mutations_of_other_issuers();
         self.enter_epoch(epoch);
         self.branch = branch;
         self.schedule_token_refresh(now, token_expires_ms);

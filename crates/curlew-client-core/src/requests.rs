@@ -153,6 +153,10 @@ pub(crate) struct Requests {
     /// While saves are deferred, the pending mutations that are kept out of the store.
     deferred_ids: Option<BTreeSet<RequestId>>,
     are_restored_timeouts_stopped: bool,
+    /// The `unproven_issuer` of new mutations.
+    unproven_issuer: Option<Arc<str>>,
+    /// That of each restored mutation that has one, until the first `welcome`.
+    pub(crate) restored_issuers: Vec<(RequestId, Arc<str>)>,
     /// How many mutations have failed while they were kept out of the store.
     pub(crate) deferred_failure_count: u64,
 }
@@ -231,7 +235,8 @@ impl Requests {
         assert_eq!(self.last_id, 0, "a state must be restored before the first request");
         self.save_queue = Some(Box::new(SaveQueue::new(&state, config)));
         self.last_id = state.outcomes.last_key_value().map_or(0, |(&id, _)| id);
-        for (id, SavedMutation { name, args, timeout, first_send }) in state.mutations {
+        for (id, SavedMutation { name, args, timeout, first_send, unproven_issuer }) in state.mutations {
+            self.restored_issuers.extend(unproven_issuer.map(|issuer| (id, issuer)));
             let body = Body::Mutation { name, args, first_send };
             let request = self.create_request(now, body, timeout, RequestOptions::default());
             self.add_request(id, Request { unrefused_attempt_count: 1, ..request });
@@ -261,6 +266,19 @@ impl Requests {
             && let Some(id) = self.unprepared_ids.pop_first()
         {
             self.save_mutation(id, Some(context.create_first_send()));
+        }
+    }
+
+    /// Sets the `unproven_issuer` of this client's mutations, also of those that preceded its first token.
+    pub(crate) fn set_unproven_issuer(&mut self, issuer: Option<&Arc<str>>) {
+        if std::mem::replace(&mut self.unproven_issuer, issuer.cloned()).is_some() || issuer.is_none() {
+            return;
+        }
+        // No request has been sent, so only a restored mutation has an attempt.
+        for id in self.ordered_ids.clone() {
+            if !self.pending[&id].may_have_run() {
+                self.save_mutation(id, None);
+            }
         }
     }
 
@@ -309,8 +327,14 @@ impl Requests {
             deferred_ids.insert(id);
             return;
         }
-        let (name, args) = (name.clone(), args.clone());
-        queue.save_mutation(id, SavedMutation { name, args, timeout: *timeout, first_send: *first_send });
+        let mutation = SavedMutation {
+            name: name.clone(),
+            args: args.clone(),
+            timeout: *timeout,
+            first_send: *first_send,
+            unproven_issuer: self.unproven_issuer.clone(),
+        };
+        queue.save_mutation(id, mutation);
     }
 
     /// Returns whether mutation `id` waits for its write, or for an earlier session, since only a session has an order.

@@ -58,6 +58,9 @@ pub struct SavedMutation {
     pub timeout: Duration,
     /// It is `None` until the mutation is about to be sent.
     pub first_send: Option<FirstSend>,
+    /// It was saved with a token of this issuer, which no node had accepted as the owner's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unproven_issuer: Option<Arc<str>>,
 }
 
 /// A mutation that has ended. It is never sent again.

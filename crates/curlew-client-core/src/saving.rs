@@ -53,17 +53,36 @@ impl ClientCore {
 
     /// Until the client has proved to be the state's owner, what earlier clients saved neither times out nor is
     /// reported. New mutations wait for that proof too, because the next client would send them as that owner. A client
-    /// that gets no token, because its provider fails or it closes first, has only the choice of store to go by.
+    /// that gets no token, because its provider fails or it closes first, has only the choice of store to go by. If the
+    /// state has no issuer, the owner could not save while offline, so each mutation is saved with its token's issuer.
     pub(crate) fn apply_verification(&mut self, now: Duration) {
         let is_unverified = self.subject.is_unverified();
-        let is_token_expected = self.token.is_missing() && !self.token.has_repeated_fetch();
+        let is_token_expected =
+            !self.subject.has_token() && self.token.is_missing() && !self.token.has_repeated_fetch();
         self.requests.set_restored_timeouts_stopped(now, is_unverified);
-        self.requests.set_saves_deferred(is_unverified && (self.subject.has_token() || is_token_expected));
+        self.requests.set_unproven_issuer(self.subject.get_unproven_issuer());
+        self.requests
+            .set_saves_deferred(self.subject.has_other_issuer() || (is_unverified && is_token_expected));
         if !is_unverified {
             let outcomes = std::mem::take(&mut self.withheld_outcomes);
             self.notifications
                 .extend(outcomes.into_iter().map(|(id, reply)| Notification::Reply { id, reply }));
         }
+    }
+
+    /// Fails the restored mutations of other issuers than this client's, which a `welcome` has proved.
+    pub(crate) fn abandon_mutations_of_other_issuers(&mut self) {
+        for (id, issuer) in std::mem::take(&mut self.requests.restored_issuers) {
+            if Some(&issuer) != self.subject.get_token_issuer() {
+                let message = format!("the call was saved with a token of another issuer, {issuer:?}");
+                self.abandon_request(id, CallError::system(SystemCode::InvalidToken, message));
+            }
+        }
+    }
+
+    /// Returns whether the token has another issuer than the saved state, so that this may be another user's.
+    pub fn has_other_issuer(&self) -> bool {
+        self.subject.has_other_issuer()
     }
 
     /// Reports that the application has read the outcome of call `id`, which then leaves the store.

@@ -43,6 +43,20 @@ impl ClientSubject {
         self.claims.is_some()
     }
 
+    pub(crate) fn get_token_issuer(&self) -> Option<&Arc<str>> {
+        self.claims.as_ref().map(|claims| &claims.iss)
+    }
+
+    /// Returns the token's issuer, while a state of release 0.4.0 has none to compare it with.
+    pub(crate) fn get_unproven_issuer(&self) -> Option<&Arc<str>> {
+        self.get_token_issuer().filter(|_| self.is_unverified && self.issuer.is_none())
+    }
+
+    /// Returns whether the token has another issuer than the saved state, and no node has accepted it yet.
+    pub(crate) fn has_other_issuer(&self) -> bool {
+        self.is_unverified && self.has_token() && self.issuer.is_some()
+    }
+
     pub(crate) fn create_identity(&self, epoch: Epoch) -> Identity {
         let (issuer, cluster_subject) = (self.issuer.clone(), self.cluster_subject.clone());
         Identity { subject: self.name.clone().flatten(), epoch, issuer, cluster_subject }
@@ -65,7 +79,10 @@ impl ClientSubject {
             return false;
         }
         let is_accepted = if self.accept_name(Some(claims.sub.clone())) {
-            let is_same_issuer = *self.issuer.get_or_insert_with(|| claims.iss.clone()) == claims.iss;
+            if self.cluster_subject.is_none() {
+                self.issuer.get_or_insert_with(|| claims.iss.clone());
+            }
+            let is_same_issuer = self.issuer.as_ref() == Some(&claims.iss);
             if self.claims.is_none() {
                 self.is_unverified = !is_same_issuer;
             }

@@ -143,11 +143,15 @@ impl NativeClient {
             }));
             restored_calls.sort_by_key(|call| call.id);
         }
+        // They may be another user's. If they are not, their outcomes stay saved for the next client.
+        if driver.core_mut().has_other_issuer() {
+            restored_calls.clear();
+        }
         let state = Mutex::new(State { driver, saver: store.map(Saver::new), restored_calls });
         Ok(Self { state, waker: AtomicWaker::new(), needs_token, runtime: Some(runtime) })
     }
 
-    /// Returns the mutations that the store held, in order, at the first call.
+    /// Returns the mutations that the store held, in order, at the first call. A token of another issuer gets none.
     pub fn take_restored_calls(&self) -> Vec<RestoredCall> {
         std::mem::take(&mut self.state.lock().restored_calls)
     }
@@ -321,8 +325,9 @@ mod tests {
     /// Its claims are `{"iss":"new","sub":"ann"}`.
     const TOKEN: &str = "header.eyJpc3MiOiJuZXciLCJzdWIiOiJhbm4ifQ.signature";
 
-    /// Returns a client of the issuer `new` on a store of the issuer `old`, and its silent node and its directory.
-    fn open_unverified_client(changes: Vec<StateChange>) -> (NativeClient, impl Sized) {
+    /// Returns a client on a store of the issuer `old`, and its silent node and its directory. Without `token`, it has
+    /// a provider.
+    fn open_unverified_client(token: Option<&str>, changes: Vec<StateChange>) -> (NativeClient, impl Sized) {
         let directory = tempfile::tempdir().unwrap();
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let identity = Identity {
@@ -337,9 +342,9 @@ mod tests {
             .unwrap();
         let client = NativeClient::new(NativeOptions {
             urls: vec![format!("http://{}", listener.local_addr().unwrap())],
-            token: Some(TOKEN.into()),
-            has_token_provider: false,
-            subject: None,
+            token: token.map(Into::into),
+            has_token_provider: token.is_none(),
+            subject: token.is_none().then(|| "ann".into()),
             store_directory: Some(directory.path().to_str().unwrap().into()),
             saves_outcomes: false,
             trusted_certificates: None,
@@ -352,21 +357,35 @@ mod tests {
         (client, (listener, directory))
     }
 
+    fn list_saved_call() -> Vec<StateChange> {
+        let mutation = SavedMutation {
+            name: "add".into(),
+            args: curlew_types::Payload::EMPTY_OBJECT,
+            timeout: Duration::MAX,
+            first_send: None,
+            unproven_issuer: None,
+        };
+        vec![StateChange::Mutation(1, Some(mutation))]
+    }
+
+    #[test]
+    fn an_unverified_client_lists_no_restored_call() {
+        let (client, _resources) = open_unverified_client(Some(TOKEN), list_saved_call());
+        assert!(client.take_restored_calls().is_empty());
+    }
+
     #[test]
     #[should_panic(expected = "known issue: another service's user reads a saved call")]
-    fn an_unverified_client_lists_no_restored_call() {
-        let args = curlew_types::Payload::EMPTY_OBJECT;
-        let mutation = SavedMutation { name: "add".into(), args, timeout: Duration::MAX, first_send: None };
-        let (client, _resources) = open_unverified_client(vec![StateChange::Mutation(1, Some(mutation))]);
-        assert!(
-            client.take_restored_calls().is_empty(),
-            "known issue: another service's user reads a saved call"
-        );
+    fn a_client_whose_provider_gives_another_issuer_lists_no_restored_call() {
+        let (client, _resources) = open_unverified_client(None, list_saved_call());
+        let calls = client.take_restored_calls();
+        client.provide_token(TOKEN.into());
+        assert!(calls.is_empty(), "known issue: another service's user reads a saved call");
     }
 
     #[test]
     fn a_save_fails_if_its_deferred_mutation_is_never_saved() {
-        let (client, _resources) = open_unverified_client(Vec::new());
+        let (client, _resources) = open_unverified_client(Some(TOKEN), Vec::new());
         let args = Value::from_payload(&curlew_types::Payload::from_value(&0).unwrap());
         client.submit_call(CallKind::Mutation, "add".into(), args, 0, true).unwrap();
         let earlier_id = client.request_save().unwrap();

@@ -144,7 +144,13 @@ mod tests {
         let args = Payload::from_value(&"x".repeat(text_bytes)).unwrap();
         StateChange::Mutation(
             id,
-            Some(SavedMutation { name: "add".into(), args, timeout: Duration::MAX, first_send: None }),
+            Some(SavedMutation {
+                name: "add".into(),
+                args,
+                timeout: Duration::MAX,
+                first_send: None,
+                unproven_issuer: None,
+            }),
         )
     }
 

@@ -19,7 +19,13 @@ pub(crate) fn check_log(bytes: &[u8]) -> bool {
 pub(crate) fn create_log_seeds() -> Vec<Vec<u8>> {
     let first_send = Some(FirstSend { session: SessionId(9), epoch: Epoch(7), time_ms: 5 });
     let args = Payload::from_json(r#"{"jobId": 7}"#).unwrap();
-    let mutation = SavedMutation { name: "accept".into(), args, timeout: Duration::MAX, first_send };
+    let mutation = SavedMutation {
+        name: "accept".into(),
+        args,
+        timeout: Duration::MAX,
+        first_send,
+        unproven_issuer: Some("staff".into()),
+    };
     let identity =
         Some(Identity { subject: Some("ann".into()), epoch: Epoch(7), issuer: None, cluster_subject: None });
     let outcomes = serde_json::from_str(

@@ -248,16 +248,20 @@ export class CurlewClient {
 
   /**
    * The next client would send a saved mutation as the state's owner, so an unverified client waits for the proof.
-   * One that gets no token, because its provider fails or it closes first, has only the store's key to go by.
+   * One that gets no token, because its provider fails or it closes first, has only the store's key to go by. If the
+   * state has no issuer, the owner could not save while offline, so each mutation is saved with its token's issuer.
    */
   private get defersSaves(): boolean {
     const isTokenExpected = this.providerCallCount === 1 && this.currentState.status !== "closed";
-    return this.subject.isUnverified && (this.subject.hasToken || isTokenExpected);
+    const { isUnverified, unprovenIssuer, hasToken } = this.subject;
+    return isUnverified && unprovenIssuer === undefined && (hasToken || isTokenExpected);
   }
 
   private saveMutation(request: Request): void {
-    if (this.defersSaves) this.deferredSaves.addRequest(request);
-    else this.persistence?.saveMutation(request.id, captureMutation(request));
+    if (this.defersSaves) return void this.deferredSaves.addRequest(request);
+    const mutation = captureMutation(request);
+    mutation.body.unprovenIssuer = this.subject.unprovenIssuer;
+    this.persistence?.saveMutation(request.id, mutation);
   }
 
   private retryDeferredSaves(): void {
@@ -333,7 +337,20 @@ export class CurlewClient {
     }
     if (mutations.length === 0) return;
     this.reportSavedFailures();
-    if (this.epoch !== "") this.abandonMutationsOfOtherEpochs();
+    if (this.epoch === "") return;
+    this.abandonMutationsOfOtherIssuers();
+    this.abandonMutationsOfOtherEpochs();
+  }
+
+  /** Only after a `welcome`, which proves this client's issuer. */
+  private abandonMutationsOfOtherIssuers(): void {
+    for (const request of this.requests.listRequests()) {
+      const { body } = request;
+      if (body.kind !== "mutation" || body.unprovenIssuer === undefined) continue;
+      const message = `the call was saved with a token of another issuer, ${JSON.stringify(body.unprovenIssuer)}`;
+      if (body.unprovenIssuer === this.subject.tokenIssuer) delete body.unprovenIssuer;
+      else this.requests.abandonRequest(request, createSystemError("invalid_token", message));
+    }
   }
 
   /** Ends the restored mutations that had failed, once they are known to be this user's. */
@@ -446,7 +463,13 @@ export class CurlewClient {
   /** Closes the client and returns `false` if `accept` does, because its requests belong to another user. */
   private checkSubject(accept: () => boolean): boolean {
     const [previousText, wasUnverified] = [JSON.stringify(this.subject.saved), this.subject.isUnverified];
+    const hadToken = this.subject.hasToken;
     if (accept()) {
+      if (!hadToken && this.subject.unprovenIssuer !== undefined) {
+        this.deferredSaves.takeRequests();
+        for (const request of this.requests.listRequests())
+          if (isRetriedMutation(request) && !isRestored(request)) this.saveMutation(request);
+      }
       if (JSON.stringify(this.subject.saved) !== previousText) this.persistence?.scheduleSave();
       if (wasUnverified && !this.subject.isUnverified) {
         for (const request of this.requests.listRequests().filter(isRestored))
@@ -469,6 +492,7 @@ export class CurlewClient {
     if (!this.checkSubject(() => this.subject.acceptWelcome(subject))) return;
     this.node = name;
     this.isWelcoming = true;
+    this.abandonMutationsOfOtherIssuers();
     if (epoch !== this.epoch) this.enterEpoch(epoch);
     this.branchSuffix = branch === undefined ? "" : `-${branch}`;
     this.persistence?.handleWelcome();

@@ -31,6 +31,8 @@ export interface MutationBody {
   firstSend?: { epoch: string; firstSentMs: number };
   /** Set in the storage only. The mutation must never be sent, and the application may not have learned that. */
   failure?: ErrorBody;
+  /** Set in the storage only. It was saved with a token of this issuer, which no node had accepted as the owner's. */
+  unprovenIssuer?: string | undefined;
 }
 
 export type RequestBody =
@@ -242,7 +244,9 @@ export class Requests {
   markSaved(changes: MutationChanges): void {
     for (const [id, mutation] of changes) {
       const request = this.pending.get(id);
-      if (request && mutation?.body.firstSend) request.isUnsaved = false;
+      // The write may have an earlier `firstSend`, which a lost connection has ended.
+      if (request && mutation && mutation.body.firstSend === (request.body as MutationBody).firstSend)
+        request.isUnsaved = false;
     }
   }
 
@@ -352,6 +356,7 @@ export class Requests {
       if (request.canRetry || request.unansweredAttemptCount === 0) {
         request.failureCount = request.unansweredAttemptCount = 0;
         this.setReady(request, true);
+        this.discardFirstSend(request);
       } else {
         const message = "the connection was lost, and the call has retry: false";
         this.abandonRequest(request, createSystemError("unavailable", message));
@@ -449,6 +454,15 @@ export class Requests {
       if (request.isUnsaved) this.storage?.saveMutation(request);
     }
     return body.firstSend;
+  }
+
+  /** The client may now stay offline for so long that the `firstSend` of a mutation that has not run would expire. */
+  private discardFirstSend(request: Request): void {
+    const { body } = request;
+    if (body.kind !== "mutation" || body.firstSend === undefined || body.failure) return;
+    if (this.storage === undefined || !request.canRetry || mayHaveRun(request)) return;
+    delete body.firstSend;
+    this.storage.saveMutation(request);
   }
 
   /** Resends the mutation that named `abandonedId` as its `previous`, and so still waits for it. */

@@ -42,6 +42,15 @@ export class ClientSubject {
     return this.claims !== undefined;
   }
 
+  /** The token's issuer, while a state of release 0.4.0 has none to compare it with. Only a `welcome` proves it. */
+  get unprovenIssuer(): string | undefined {
+    return this.isUnverified && this.saved.issuer === undefined ? this.claims?.iss : undefined;
+  }
+
+  get tokenIssuer(): string | undefined {
+    return this.claims?.iss;
+  }
+
   get isKnown(): boolean {
     return this.saved.subject !== undefined;
   }
@@ -58,7 +67,7 @@ export class ClientSubject {
     const { saved } = this;
     if (claims.sub !== (this.claims ?? claims).sub) return false;
     if (this.acceptName(claims.sub)) {
-      saved.issuer ??= claims.iss;
+      if (saved.clusterSubject === undefined) saved.issuer ??= claims.iss;
       const isSameIssuer = claims.iss === saved.issuer;
       if (this.claims === undefined) this.isUnverified = !isSameIssuer;
       // Two issuers may share their subjects, which only a comparison of two `welcome` frames shows.
@@ -76,7 +85,7 @@ export class ClientSubject {
     if (!(hasPrefix || this.acceptName(subject))) return false;
     if (saved.clusterSubject !== undefined && saved.clusterSubject !== subject) return false;
     saved.clusterSubject = subject;
-    if (saved.issuer !== undefined && claims) saved.issuer = claims.iss;
+    if (claims && claims.sub === saved.subject) saved.issuer = claims.iss;
     this.isUnverified = false;
     return true;
   }

@@ -200,3 +200,47 @@ fn a_mutation_that_precedes_the_first_token_is_saved_unless_that_is_another_serv
         assert_eq!(count_saved_mutations(&mut harness, &mut state), expected_count);
     }
 }
+
+/// Returns the state of `ann` with one mutation, as release 0.4.0 saves it.
+fn create_state_without_issuer() -> SavedState {
+    let mut state = SavedState::default();
+    run_client(&mut state, "ann", "staff", Some("ann"));
+    let identity = state.identity.as_mut().unwrap();
+    (identity.issuer, identity.cluster_subject) = (None, None);
+    state
+}
+
+#[test]
+fn a_state_without_an_issuer_runs_only_its_owners_offline_mutations() {
+    for (issuer, expected_count) in [("drivers", 2), ("staff", 3)] {
+        for has_fixed_token in [false, true] {
+            let mut state = create_state_without_issuer();
+            let mut harness =
+                if has_fixed_token { restore_client(&state, issuer) } else { restore_without_token(&state) };
+            harness.start_mutation();
+            count_saved_mutations(&mut harness, &mut state);
+            if !has_fixed_token {
+                harness.core.handle_token(harness.now, Ok(create_token(issuer)));
+            }
+            assert_eq!(count_saved_mutations(&mut harness, &mut state), 2);
+
+            let mut owner = restore_client(&SavedState::decode_log(&state.encode_log()).unwrap(), "staff");
+            owner.start_mutation();
+            let mut welcome = create_welcome(EPOCH, None);
+            if let ServerFrame::Welcome { subject, .. } = &mut welcome {
+                *subject = Some("ann".into());
+            }
+            owner.reconnect(welcome);
+            assert_eq!(count_saved_mutations(&mut owner, &mut state), expected_count);
+            assert_eq!(state.mutations.contains_key(&2), issuer == "staff");
+        }
+    }
+}
+
+#[test]
+fn no_mutation_of_a_state_without_an_issuer_times_out_before_a_welcome() {
+    let mut state = create_state_without_issuer();
+    let mut harness = restore_client(&state, "drivers");
+    harness.advance_time(70_000);
+    assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+}

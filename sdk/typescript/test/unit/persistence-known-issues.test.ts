@@ -60,23 +60,4 @@ describe("known issue", () => {
     expect(names).toContain("own");
     expectKnownIssue(() => expect(names).toEqual(["own"]));
   });
-
-  test("another service's user does not own a store that has no issuer", async () => {
-    const storage = new TestStorage();
-    // A token without claims leaves the state without an issuer, as release 0.4.0 does.
-    const owner = await startClient(storage);
-    await connectAnn(owner);
-    await closeClient(owner);
-    const driver = await startClient(storage, {}, createToken("ann", "drivers"));
-    settleCall(driver.client.mutate("foreign"));
-    await vi.advanceTimersByTimeAsync(100);
-    await driver.acceptConnection({ subject: "drivers:ann" });
-    expect(driver.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
-    await vi.advanceTimersByTimeAsync(100);
-    const next = await startAnn(storage);
-    settleCall(next.client.mutate("own"));
-    const names = (await commitMutations(await connectAnn(next))).map(({ name }) => name);
-    expect(names).toContain("own");
-    expectKnownIssue(() => expect(names).toEqual(["own"]));
-  });
 });

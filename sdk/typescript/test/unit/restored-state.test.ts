@@ -339,6 +339,25 @@ test("a mutation keeps its time of first send if the storage returns to an older
   expectKnownIssue(() => expect(new Set(frames.map(({ firstSentMs }) => firstSentMs)).size).toBe(1));
 });
 
+test.for(["refused", "unsent"])(
+  "a mutation that is %s at a loss gets a new time of first send",
+  async (kind) => {
+    const harness = await startAnn(new TestStorage());
+    const socket = await connectAnn(harness);
+    await vi.advanceTimersByTimeAsync(10);
+    settleCall(harness.client.mutate("pay", {}, { timeoutMs: Infinity }));
+    if (kind === "refused") await vi.advanceTimersByTimeAsync(10);
+    const frames = socket.takeFrames("mutate");
+    expect(frames).toHaveLength(kind === "refused" ? 1 : 0);
+    for (const { id } of frames) socket.refuseRequest(id, "overloaded");
+    const timeMs = CLUSTER_TIME_MS + 3 * 3_600_000;
+    const nextSocket = await harness.acceptConnection({ subject: "ann", timeMs });
+    await vi.advanceTimersByTimeAsync(2_000);
+    const [frame] = await commitMutations(nextSocket);
+    expect(Number(frame?.firstSentMs)).toBeGreaterThanOrEqual(timeMs);
+  },
+);
+
 test("a client that closes inside a record saves the whole record", async () => {
   const storage = new TestStorage();
   const [stagedNames, appliedNames]: [string[], string[]] = [[], []];

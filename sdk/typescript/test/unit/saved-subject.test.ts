@@ -3,7 +3,14 @@
 import { expect, test, vi } from "vitest";
 import { ClientStore } from "../../src/index.ts";
 import { Harness, settleCall } from "./harness.ts";
-import { commitMutations, createToken, startClient, TestStorage } from "./saved-state.ts";
+import {
+  closeClient,
+  commitMutations,
+  connectAnn,
+  createToken,
+  startClient,
+  TestStorage,
+} from "./saved-state.ts";
 
 /** Starts a client of `issuer`'s user `ann` with the mutation `name`. */
 async function startMutation(storage: TestStorage, issuer: string, name: string) {
@@ -179,4 +186,68 @@ test("a saved mutation has its whole timeout after a new issuer's welcome", asyn
   expect(onRestoredMutation).not.toHaveBeenCalled();
   await vi.advanceTimersByTimeAsync(2_000);
   expect(onRestoredMutation).toHaveBeenCalledOnce();
+});
+
+/** Returns the store of `ann` with one mutation. A token without claims leaves it without an issuer, as 0.4.0 does. */
+async function createStorageWithoutIssuer(): Promise<TestStorage> {
+  const storage = new TestStorage();
+  const owner = await startClient(storage);
+  await connectAnn(owner);
+  settleCall(owner.client.mutate("saved"));
+  await closeClient(owner);
+  return storage;
+}
+
+/** Saves the mutation `offline` with a token of `issuer`, and stays offline for longer than the default timeout. */
+async function saveOffline(storage: TestStorage, issuer: string, kind: string) {
+  const token = createToken("ann", issuer);
+  const persistence = { store: await ClientStore.open(storage, "key") };
+  const subject = kind === "option" ? "ann" : undefined;
+  const harness = new Harness({
+    token: kind === "fixed" ? token : provideAfterDelay(token),
+    subject,
+    persistence,
+  });
+  settleCall(harness.client.mutate("offline", {}, { timeoutMs: Infinity }));
+  await vi.advanceTimersByTimeAsync(70_000);
+  expect(storage.text).toContain("soffline");
+  return harness;
+}
+
+test.for(["fixed", "provided", "option", "refused"])(
+  "another service's user does not own a store that has no issuer (%s)",
+  async (kind) => {
+    const storage = await createStorageWithoutIssuer();
+    const driver = await saveOffline(storage, "drivers", kind);
+    if (kind === "refused") {
+      await driver.acceptConnection({ subject: "drivers:ann" });
+      expect(driver.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
+    }
+    await closeClient(driver);
+    expect(await listCommittedNames(storage, "staff", "ann")).toEqual(["saved", "own"]);
+  },
+);
+
+test.for(["fixed", "provided", "option"])(
+  "the owner of a store that has no issuer saves while offline (%s)",
+  async (kind) => {
+    const storage = await createStorageWithoutIssuer();
+    await closeClient(await saveOffline(storage, "staff", kind));
+    expect(await listCommittedNames(storage, "staff", "ann")).toEqual(["saved", "offline", "own"]);
+  },
+);
+
+test("a running owner does not send another service's mutation from a store that had no issuer", async () => {
+  const [storage, onRestoredMutation] = [await createStorageWithoutIssuer(), vi.fn()];
+  const driverStore = await ClientStore.open(storage, "key");
+  const socket = await connectAnn(
+    await startClient(storage, { onRestoredMutation }, createToken("ann", "staff")),
+  );
+  await commitMutations(socket);
+  const driver = new Harness({ token: createToken("ann", "drivers"), persistence: { store: driverStore } });
+  settleCall(driver.client.mutate("foreign"));
+  await closeClient(driver);
+  await vi.advanceTimersByTimeAsync(2_000);
+  expect(await commitMutations(socket)).toEqual([]);
+  expect(onRestoredMutation.mock.lastCall).toMatchObject([{ name: "foreign", error: expect.anything() }]);
 });
