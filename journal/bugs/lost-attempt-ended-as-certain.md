@@ -13,6 +13,6 @@ recorded a charged card as unpaid. Release 0.4.0 did the same.
 | Use the time of `curlew resume` | Each occurrence that is scheduled during the pause would be uncertain, although no lost record knew it. |
 
 **Cost.** One entry in tree 61, at cluster version 2, and one lookup for each applied batch. An occurrence that is scheduled later with an `atMs` before that time is uncertain too, because a task does not store when it was scheduled.
-A recovery before the upgrade from 0.4.0 is finalized stores nothing, since a member of that release would not.
+A recovery before the upgrade from 0.4.0 is finalized stores nothing, since a member of that release would not. `an_occurrence_is_uncertain_after_a_recovery_at_the_first_cluster_version` shows that, and is expected to fail.
 
 **Tests.** `only_an_occurrence_that_was_due_before_a_restore_or_a_recovery_is_uncertain` and `an_occurrence_that_waited_for_a_retry_is_uncertain_after_a_restore_or_a_recovery`.

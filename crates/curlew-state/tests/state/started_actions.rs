@@ -313,3 +313,16 @@ fn the_limit_on_failed_tasks_removes_no_stored_response() {
     }
     assert_eq!(fixture.drain().get_task_backlog().failed_count, MAX_FAILED_UNKEYED_TASKS as usize + 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a recovery at the first cluster version stores no time")]
+fn an_occurrence_is_uncertain_after_a_recovery_at_the_first_cluster_version() {
+    let mut fixture = Fixture::at_first_cluster_version(StateConfig::default());
+    fixture.deploy(declare_action(Some(json!([]))), &[]).unwrap();
+    schedule_task(&mut fixture, "charge", None, 0);
+    recover_cluster(&mut fixture);
+    run_builtin(&mut fixture, "$resume", json!({ "name": "charge" })).unwrap();
+    fixture.drain();
+    let (_, is_uncertain) = run_conflicting_attempts(&mut fixture);
+    assert!(is_uncertain, "known issue: a recovery at the first cluster version stores no time");
+}
