@@ -20,3 +20,7 @@ that passes a bound still ends in a gap notice, as a stream that passes its wind
 
 **Tests.** `a_paused_room_that_floods_a_full_history_loses_no_event` got 4 of 12 events before the fix.
 `the_recent_events_of_a_flood_exceed_the_limit_within_bounds_and_displace_no_other_room` checks the bounds.
+
+**A changed test.** The fix's one message to the applier changed the simulator's schedules, and a seed of `the_cluster_serves_a_light_load_again_after_an_overload` then had 458
+pending calls where it required over 500. That count was taken 5 s after the other procedure's call, by when clients may have spent their retry budgets. It was too low in 1 of 150 seeds
+with the message, and in 4 of 300 without it. The test now requires that count in the 500 ms step in which the call succeeds. Its workload, seeds and other checks are unchanged.

@@ -81,10 +81,16 @@ fn the_cluster_serves_a_light_load_again_after_an_overload() {
         // The backlog is minutes of work for the executor, and another procedure does not wait for it.
         let other_session = world.add_session(gateways);
         let other_call = world.mutate_in_session(other_session, Mutation::GetDriver { job: 0 });
-        run_light_load(world, ms(5000));
-        assert!(has_succeeded(world, (other_session, other_call)), "a call of another procedure starves");
+        let mut overtaken_count = None;
+        for _ in 0..10 {
+            run_light_load(world, LIGHT_CALL_INTERVAL);
+            if has_succeeded(world, (other_session, other_call)) {
+                overtaken_count.get_or_insert(count_pending_calls(world));
+            }
+        }
+        let overtaken_count = overtaken_count.expect("a call of another procedure starves");
+        assert!(overtaken_count > 500, "only {overtaken_count} calls are pending after that call");
         let pending_count = count_pending_calls(world);
-        assert!(pending_count > 500, "only {pending_count} calls are pending");
         // A client fails its waiting calls once its retry budget is spent, which can be within these 15 s.
         let sessions = world.clients.sessions.iter();
         let results = sessions.flat_map(|session| session.replies.values()).map(|reply| &reply.result);
