@@ -13,7 +13,7 @@ If it was predicted to be large and there is no bandwidth, it is undone and defe
 | A trial for every task | A stream of slow tasks would keep the executor's thread busy with trials, and could start at most 200 a second. |
 | The usual 50 ms for a trial on an idle leader | A recurring task of 60 ms would no longer fit an interval of 100 ms. |
 
-**Cost.** A slow task that runs alone in its declaration, such as a recurring one, delays other writes by 5 ms each time, and logs its first lines twice.
+**Cost.** A slow task that runs alone in its declaration, such as a recurring one, delays other writes by 5 ms, and logs its first lines twice. [A budget](lone-slow-task-blocks-writes.md) limits that to once a second.
 
 **Tests.** In `curlew-replica`, `a_fast_task_keeps_its_order_after_slow_tasks_of_its_declaration` and `only_a_large_task_waits_for_bandwidth_after_a_large_task_of_its_declaration`.
 

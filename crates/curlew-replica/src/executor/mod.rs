@@ -279,17 +279,18 @@ impl Executor {
 
     /// Adds at most one record. Returns whether it made progress.
     fn execute_next(&mut self, step: &mut Step<'_>) -> bool {
+        let time_ms = self.scheduler.get_next_record_time_ms(step);
+        // Any other record, even a deploy's, would end the condition for it.
+        if step.pipeline.overlay.commit_legacy_serial_skip(time_ms) {
+            return true;
+        }
         if self.scheduler.is_deploy_next(&step.pipeline.overlay) {
             return step.pipeline.overlay.is_drained() && self.scheduler.take_first_turn(step);
         }
-        let time_ms = self.scheduler.get_next_record_time_ms(step);
         let overlay = &mut step.pipeline.overlay;
         match overlay.advance_deploy(time_ms) {
             DeployAdvance::Idle => {}
             advance => return advance == DeployAdvance::Recorded,
-        }
-        if overlay.commit_legacy_serial_skip(time_ms) {
-            return true;
         }
         if let Some(marker_id) = self.marker_ids.pop_front() {
             overlay.commit_verify_marker(time_ms, marker_id);

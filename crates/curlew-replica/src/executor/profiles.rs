@@ -27,6 +27,11 @@ const MAX_SERIAL_LEAD: u8 = 8;
 /// After this many slow calls in a row, a procedure counts as slow for every caller.
 const MAX_SLOW_CALL_COUNT: usize = 64;
 
+/// A declaration's tasks may have one trial per interval that confirms a prediction, in bursts of
+/// `MAX_FAILED_TRIAL_BURST`. Each such trial delays all calls, and the task itself, by up to 5 ms.
+const FAILED_TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_FAILED_TRIAL_BURST: u32 = 8;
+
 /// A task that starts this long after the end of a delayed period was held up by something else, such as a pause.
 const MAX_CATCH_UP_GAP_MS: u64 = 1_000;
 
@@ -57,6 +62,8 @@ pub(super) struct Profile {
     serial_lead: u8,
     /// The callers of the last calls that were all too slow for the executor's thread.
     pub slow_callers: Vec<Caller>,
+    /// When the budget for failed trials of its tasks is full again.
+    trial_budget_full_at: Duration,
     speculation_count: u32,
     valid_count: u32,
     backoff_count: u32,
@@ -78,6 +85,15 @@ impl Profile {
         if self.slow_callers.len() < MAX_SLOW_CALL_COUNT {
             self.slow_callers.push(caller.clone());
         }
+    }
+
+    /// Notes that a task which was predicted to be slow or large has proved so in a trial.
+    pub fn record_failed_trial(&mut self, now: Duration) {
+        self.trial_budget_full_at = self.trial_budget_full_at.max(now) + FAILED_TRIAL_INTERVAL;
+    }
+
+    pub fn has_trial_budget(&self, now: Duration) -> bool {
+        self.trial_budget_full_at <= now + FAILED_TRIAL_INTERVAL * (MAX_FAILED_TRIAL_BURST - 1)
     }
 
     pub fn record_timed_run(&mut self, run_time: Duration) {

@@ -222,10 +222,11 @@ impl Sequencer {
     }
 
     /// Returns whether the entry must run here before it may be deferred. Later tasks overtake a deferred one, so a task
-    /// is deferred by a prediction only behind another of its declaration.
-    fn needs_trial(&self, id: EntryId) -> bool {
+    /// is deferred by a prediction only behind another of its declaration, or after many failed trials.
+    fn needs_trial(&self, now: Duration, id: EntryId) -> bool {
         let entry = &self.table[id];
         entry.get_call().is_none()
+            && entry.profile.is_some_and(|profile| self.profiles.get_profile(profile).has_trial_budget(now))
             && self.table.count_deferred(entry.flow_ids) == 0
             && !self.slow_runs.list_entries().any(|other| self.table[other].profile == entry.profile)
     }
@@ -249,18 +250,21 @@ impl Sequencer {
 
     /// Returns what the entry must wait for without running here, by the last runs of its procedure.
     fn predict_deferral(&self, step: &Step<'_>, id: EntryId, turn: Turn<'_>) -> Option<Resource> {
-        if self.is_predicted_large(id) && self.lacks_bandwidth(step, turn) && !self.needs_trial(id) {
+        if self.is_predicted_large(id) && self.lacks_bandwidth(step, turn) && !self.needs_trial(step.now, id)
+        {
             return Some(Resource::Bandwidth);
         }
-        let is_slow = self.is_predicted_slow(id) && !(self.profiles.has_trials() && self.needs_trial(id));
+        let is_slow =
+            self.is_predicted_slow(id) && !(self.profiles.has_trials() && self.needs_trial(step.now, id));
         (is_slow && self.get_time_limit(step.now, id, turn).is_some()).then_some(Resource::Worker)
     }
 
     /// Runs the entry on this thread.
     fn run_entry(&mut self, step: &mut Step<'_>, id: EntryId, turn: Turn<'_>) -> Verdict {
         self.runner.defers_large_task = self.is_predicted_large(id) && self.lacks_bandwidth(step, turn);
+        let is_predicted_slow = self.is_predicted_slow(id);
         // The long limit would add much to each run of a task that stays slow.
-        let shorten_trial = |limit| if self.is_predicted_slow(id) { SHARED_TIME_LIMIT } else { limit };
+        let shorten_trial = |limit| if is_predicted_slow { SHARED_TIME_LIMIT } else { limit };
         let time_limit = self.get_time_limit(step.now, id, turn).map(shorten_trial);
         let (entry, overlay) = (&self.table[id], &mut step.pipeline.overlay);
         self.runner.reservation = self.slow_runs.get_reservation().filter(|_| time_limit.is_some()).cloned();
@@ -278,6 +282,14 @@ impl Sequencer {
                 ending
             }
         });
+        let is_prediction_confirmed = match ending {
+            Err(Unrecorded::Overdue(_)) => is_predicted_slow,
+            Err(Unrecorded::Large) => true,
+            _ => false,
+        };
+        if let Some(profile) = entry.profile.filter(|_| is_prediction_confirmed) {
+            self.profiles.get_mut(profile).record_failed_trial(step.now);
+        }
         if let Some(profile) = time_limit.and(entry.profile).map(|profile| self.profiles.get_mut(profile)) {
             match ending {
                 Err(Unrecorded::Overdue(_)) => profile.record_slow_call(entry.get_caller()),

@@ -219,6 +219,7 @@ impl Overlay {
                 .map(|key| read_bundle_text(base.store(), key).expect("a staged deploy has its bundle"));
             self.check_due_occurrences(time_ms, plan)?;
             self.check_claimed_attempts(plan)?;
+            self.check_unlisted_actions(plan)?;
             self.push_deploy_effects(time_ms, &plan.catalog, code, source_map);
             let result = Ok(result.clone());
             self.check_record_size(&result).and(result)

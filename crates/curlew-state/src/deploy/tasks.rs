@@ -90,6 +90,34 @@ impl Overlay {
         }
         Ok(())
     }
+
+    /// Fails if the staged `plan` would remove a started occurrence without permission, of an action that its backfill has not
+    /// checked. A deploy that was staged at the first cluster version lists no actions, so this reads every task.
+    pub(super) fn check_unlisted_actions(&self, plan: &DeployPlan) -> Result<(), CallError> {
+        let is_unlisted = |change: &TaskChange| {
+            !change.keeps_started
+                && self.base().catalog().get_action(change.id).is_some()
+                && !plan.may_drop_started(&change.name)
+        };
+        let list_unlisted = |changes: &[TaskChange]| {
+            let changes = changes.iter().filter(|change| is_unlisted(change));
+            Vec::from_iter(changes.map(|change| TaskChange { keeps_started: true, ..change.clone() }))
+        };
+        let (dropped_tasks, changed_tasks) =
+            (list_unlisted(&plan.dropped_tasks), list_unlisted(&plan.changed_tasks));
+        if dropped_tasks.is_empty() && changed_tasks.is_empty() {
+            return Ok(());
+        }
+        let plan = &DeployPlan { dropped_tasks, changed_tasks, ..plan.clone() };
+        self.check_claimed_attempts(plan)?;
+        let migration = TaskMigration::new(plan);
+        let mut tasks = self.base().store().range(TASKS_TREE, KeyRange::ALL, Direction::Ascending);
+        while let Some((key, task)) = tasks.get_entry() {
+            migration.migrate_task(key, task)?;
+            tasks.advance();
+        }
+        Ok(())
+    }
 }
 
 fn refuse_started_drop(TaskChange { name, .. }: &TaskChange, reason: &str) -> CallError {

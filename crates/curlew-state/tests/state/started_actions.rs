@@ -132,18 +132,33 @@ fn an_occurrence_that_starts_during_the_backfill_and_before_a_restart_fails_the_
     }
 }
 
-/// A node of release 0.4.0 applies the same backfill, and must reach the same state.
+/// A node of release 0.4.0 applies the same backfill and must reach the same state, so only the leader's last record fails.
 #[test]
-fn at_the_first_cluster_version_only_the_start_of_a_deploy_checks_for_started_occurrences() {
-    let create_fixture = || queue_occurrence(Fixture::at_first_cluster_version(create_config(true)), KEYS[1]);
-    let mut fixture = create_fixture();
-    claim_attempt(&mut fixture);
-    check_refusal(fixture.deploy(declare_action(None), &["charge"]));
+fn at_the_first_cluster_version_the_last_record_of_a_deploy_checks_for_started_occurrences() {
+    for (key, status) in
+        KEYS.into_iter().flat_map(|key| [None, Some(503), Some(200)].map(|status| (key, status)))
+    {
+        for manifest in list_stranding_manifests() {
+            let mut fixture = queue_occurrence(Fixture::at_first_cluster_version(create_config(true)), key);
+            let call = fixture.start_deploy(manifest.clone(), &["charge"]).unwrap();
+            claim_attempt(&mut fixture);
+            status.inspect(|status| finish_attempt(&mut fixture, *status, false));
+            fixture.state = load_copy(&fixture.drain());
+            fixture.overlay = curlew_state::Overlay::new(fixture.state.publish());
+            check_refusal(fixture.finish_deploy(&call));
+            check_refusal(fixture.deploy(manifest.clone(), &["charge"]));
+            assert_eq!(count_tasks(&mut fixture), 4);
+            fixture.deploy(manifest, &["charge.started"]).unwrap();
+            assert_eq!(count_tasks(&mut fixture), 3);
+        }
+    }
+}
 
-    let mut fixture = create_fixture();
-    let call = fixture.start_deploy(declare_action(None), &["charge"]).unwrap();
-    claim_attempt(&mut fixture);
-    fixture.finish_deploy(&call).unwrap();
+#[test]
+fn at_the_first_cluster_version_a_queued_occurrence_needs_no_such_permission() {
+    let mut fixture = queue_occurrence(Fixture::at_first_cluster_version(create_config(true)), None);
+    fixture.deploy(declare_action(None), &["charge"]).unwrap();
+    assert_eq!(count_tasks(&mut fixture), 3);
 }
 
 fn run_builtin(fixture: &mut Fixture, name: &str, arguments: Value) -> CallResult {

@@ -59,6 +59,18 @@ pub struct DeployPlan {
     pub breaking_changes: Vec<String>,
 }
 
+impl DeployPlan {
+    /// Returns whether `allow_drop` has `NAME.started` for the action `name`. It reads the descriptions, which a staged
+    /// deploy stores at every cluster version.
+    pub fn may_drop_started(&self, name: &str) -> bool {
+        self.descriptions.contains(&describe_started_drop(name))
+    }
+}
+
+fn describe_started_drop(name: &str) -> String {
+    format!("allow dropping the started occurrences of action {name}")
+}
+
 /// Validates `manifest` and plans replacing `current` with it. `allow_drop` names the tables,
 /// `table.field`s and tasks of `current` whose data may be dropped. A name that only `manifest` gives
 /// to a declaration permits nothing, because it may belong to another one in `current`.
@@ -212,7 +224,8 @@ impl Planner<'_> {
         }
         for (_, old) in current.tasks().enumerate().filter(|(index, _)| !sources.contains(&Some(*index))) {
             self.plan.descriptions.push(format!("drop task {}", old.name));
-            self.plan.dropped_tasks.push(self.create_task_change(old.id, &old.name));
+            let change = self.plan_task_change(old.id, &old.name);
+            self.plan.dropped_tasks.push(change);
         }
         for (TaskDefinition { name, args, retry, cron, renamed_from }, source) in
             definitions.into_iter().zip(sources)
@@ -226,7 +239,8 @@ impl Planner<'_> {
                 }
                 if old.args != args {
                     self.plan.descriptions.push(format!("change the arguments of task {name}"));
-                    self.plan.changed_tasks.push(self.create_task_change(old.id, &old.name));
+                    let change = self.plan_task_change(old.id, &old.name);
+                    self.plan.changed_tasks.push(change);
                 }
                 old.id
             } else {
@@ -242,13 +256,17 @@ impl Planner<'_> {
         Ok(())
     }
 
-    fn create_task_change(&self, id: TaskId, name: &Name) -> TaskChange {
+    fn plan_task_change(&mut self, id: TaskId, name: &Name) -> TaskChange {
         let may_drop_started = self.is_drop_allowed(&format!("{name}.started"));
+        let is_action = self.current.get_action(id).is_some();
+        if is_action && may_drop_started {
+            self.plan.descriptions.push(describe_started_drop(name));
+        }
         TaskChange {
             id,
             name: name.clone(),
             is_drop_allowed: may_drop_started || self.is_drop_allowed(name),
-            keeps_started: !may_drop_started && self.current.get_action(id).is_some(),
+            keeps_started: is_action && !may_drop_started,
         }
     }
 

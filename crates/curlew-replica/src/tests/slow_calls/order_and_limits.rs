@@ -1,9 +1,10 @@
 //! The order and the limits of the leader's work, beside slow calls, pauses and deploys.
 
+use curlew_types::{Epoch, Lineage};
 use serde_json::json;
 
 use super::*;
-use crate::tests::APPLICATION;
+use crate::tests::{APPLICATION, EPOCH};
 
 const EXTRA_DECLARATIONS: &str = r#"
     export const spinLimited = mutation({
@@ -151,6 +152,24 @@ fn a_deploy_and_later_calls_precede_the_clearing_of_dropped_fields() {
     assert!(leader.record_times_ms.len() >= record_count + 3, "the clearing has not continued");
 }
 
+#[test]
+fn the_skip_of_a_legacy_recoverys_serial_keys_precedes_a_waiting_deploy() {
+    let declarations = r#"
+        export const notes = table({ id: t.serial() }, { primaryKey: "id" });
+        export const addNote = mutation({ handler: (ctx) => ctx.db.insert(notes, {}).id });
+    "#;
+    let mut leader = Leader::start();
+    let retired_epochs = vec![Epoch(EPOCH.0 + 1)];
+    leader.state.set_lineage(Lineage { cluster_id: u64::MAX, epoch: EPOCH, retired_epochs });
+    let permit = Permit { term: Term(2), generation: 1, start_index: LogIndex(0) };
+    let input = ExecutorInput::SetPermit(Some(permit));
+    leader.executor.handle_input(create_now(leader.now), input, &mut Outbox::new("n1".into()));
+    leader.send_call(create_deploy(100, &[APPLICATION, declarations].concat(), &[], false));
+    leader.send_call(create_admin_call("ann", "addNote", 1, "{}"));
+    let key: u64 = leader.outcomes[1].1.parse().unwrap();
+    assert!(key > u32::MAX.into(), "the key {key} is in the block that the lost records used");
+}
+
 impl Leader {
     /// Sends a slow call and a write to its row, and returns whether the slow call commits within `timeout`.
     fn commit_contended_call(&mut self, timeout: Duration) -> bool {
@@ -291,6 +310,50 @@ fn a_fast_task_keeps_its_order_after_slow_tasks_of_its_declaration() {
     leader.send_call(create_task_pair_call(4, "fast"));
     leader.run_all_jobs();
     assert_eq!(leader.task_outcomes, ["fast", "successor"]);
+}
+
+#[test]
+fn a_series_of_slow_tasks_has_few_trials_and_a_later_fast_task_keeps_its_order() {
+    let mut leader = run_slow_tasks();
+    let mut run_series = |numbers: Range<u64>| {
+        let (started_at, serial_time) = (leader.now, leader.serial_time.get());
+        for number in numbers {
+            leader.send_call(create_task_pair_call(number, "slow"));
+            leader.run_all_jobs();
+        }
+        (leader.now - started_at, (leader.serial_time.get() - serial_time).div_duration_f64(SLOW_TIME))
+    };
+    run_series(4..14);
+    let (duration, trial_count) = run_series(14..24);
+    assert!(trial_count <= duration.as_secs_f64() + 1.0, "{trial_count} trials in {duration:?}");
+
+    leader.advance_time(Duration::from_secs(1));
+    leader.task_outcomes.clear();
+    leader.send_call(create_task_pair_call(24, "fast"));
+    leader.run_all_jobs();
+    assert_eq!(leader.task_outcomes, ["fast", "successor"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a fast task is overtaken during a series of slow ones")]
+fn a_fast_task_keeps_its_order_during_a_series_of_slow_tasks_of_its_declaration() {
+    let mut leader = run_slow_tasks();
+    // The series ends with the first task that has no trial.
+    let last_number = (4..24).find(|number| {
+        let serial_time = leader.serial_time.get();
+        leader.send_call(create_task_pair_call(*number, "slow"));
+        leader.run_all_jobs();
+        leader.serial_time.get() == serial_time
+    });
+    leader.task_outcomes.clear();
+    leader.send_call(create_task_pair_call(last_number.unwrap_or(23) + 1, "fast"));
+    leader.run_all_jobs();
+    assert_eq!(leader.task_outcomes.len(), 2);
+    assert_eq!(
+        leader.task_outcomes,
+        ["fast", "successor"],
+        "known issue: a fast task is overtaken during a series of slow ones"
+    );
 }
 
 #[test]
