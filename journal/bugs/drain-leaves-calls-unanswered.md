@@ -26,3 +26,17 @@ A client without the feature `moves` gets no warning, so its call can still cros
 **Cost.** A client that stops reading before its reply delays a drain by 10 s in place of 1 s.
 
 **Tests.** `drains` in `curlew-gateway`.
+
+## The end of a reply on a slow link
+
+**Found by** an independent model tester of the fix. On a link of 12 KB/s, a client that pinged each second lost all three replies of 60 to 100 KB. Without the pings, or without the drain, it got them.
+
+**Cause.** The core's 10 s ended when the kernel had accepted the reply. The shard closed the socket 1 s later. The client's next ping then reset it, which discarded the tens of kilobytes that the kernel still held.
+
+**Fix.** A closing socket stays open while it holds bytes that the client has not acknowledged: for up to 10 s in a drain, and otherwise for the stall timeout. After a retransmission timeout the kernel's bytes
+no longer count, so that a client that has vanished does not delay each drain.
+
+**Cost.** A client that reads nothing, and whose last frames fit the kernel's buffers, can delay a drain by 10 s. A reply can still be lost if its link times out in those seconds, or on a system other than Linux.
+A client that has acknowledged the reply, but reads it over 1 s later, gets an error for its next write.
+
+**Test.** `a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply`.

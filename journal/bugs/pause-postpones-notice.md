@@ -12,3 +12,16 @@ and a process that is paused for 2 s cannot meet the deadline anyway. A node tha
 **Cost.** If a gateway is paused for 0.4 to 1.6 s, and its nodes stay silent until 1.9 s, its clients reconnect where they used to wait.
 
 **Tests.** `listeners_are_told_of_silent_nodes_within_2_s_across_a_pause`, which was expected to fail before. `listeners_stay_if_their_node_is_heard_soon_after_a_pause_of_any_length` guards the other side.
+
+## Statuses that waited through the pause
+
+**Found by** an independent model tester of the fix, on real processes. Three nodes stopped 200 ms into a gateway's pause of 1.2 s, and the notice came 2.5 s later, three times of three.
+
+**Cause.** The gateway read their last statuses after its pause, and counted the 1.9 s from then. In the tests, the node had fallen silent before the pause, with nothing in flight.
+
+**Fix.** A status is dated by its cluster time, against the last one that had not waited. If it is over 250 ms old, the 1.9 s count from that date. A pause of over 1.6 s is discounted in full, as before.
+Ignoring every status that follows a pause was rejected: nodes that had run throughout would get only 300 ms to be heard again.
+
+**Cost.** A link that delivers a status over 250 ms late, and then nothing, also brings the notice forward, to no less than 300 ms after that status.
+
+**Test.** `statuses_that_waited_through_a_pause_do_not_postpone_the_notice_of_silent_nodes`. Pauses of 0.5 to 1.8 s of a gateway, of a node and of all processes disconnected no listener of a healthy cluster.

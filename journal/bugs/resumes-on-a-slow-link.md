@@ -23,3 +23,6 @@ each shard at 1 s. While pages fill a link, they still delay its other traffic b
 
 **Tests.** In `links::delays` of `curlew-gateway`: `resumes_finish_at_the_rate_of_a_slow_link`, which was expected to fail before, `large_pages_delay_the_other_traffic_of_a_slow_link_by_about_a_second` and
 `a_page_is_requested_again_only_if_its_link_delivers_no_part_of_it`. `large_pages_fill_a_fast_link_and_small_ones_are_not_limited_by_a_long_round_trip` guards the rate.
+
+**Ordinary links.** An independent model tester of the fix compared it with 0.4.0, in one run each on a busy machine: 40 to 2,000 listeners, events of 100 bytes to 900 KB, and round trips of 0, 30 and 150 ms.
+Every event arrived in order. The resumes took at most 0.11 s longer at 30 ms, and 0.45 s longer at 150 ms.

@@ -41,6 +41,13 @@ But a mutation already says when its client sent it, in `firstSentMs`, and a cli
 That works with the released libraries. It costs a second decoding of those mutations. A client whose provider answers over 10 s after the expiry, and that sends a mutation in between, now restarts its upload.
 `small_calls_between_an_upload_and_its_new_token_get_progress_and_run` and `calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended` now send mutations, and pass. This was run only in simulated time.
 
+**The second fix's regression.** An independent model tester of the fix ran it on real processes, with the TypeScript client, 20 KB/s and one small mutation a second. The provider answered 13 s after the expiry,
+and 12 s before the upload ended. The connection closed when the upload had arrived, and the call took 61 s where 0.4.0 took 30 s. The rule was stricter than for an idle client, whose 10 s start when its upload ends.
+
+Both times in the table now count from the end of the backlog: the arrival of the first deferred message, or of the last mutation from before the expiry. A client without a token that fills its link stays for as long
+as its calls until then take to arrive. `a_token_may_be_as_late_behind_mutations_as_on_an_idle_connection` tests it. `calls_that_fill_the_link_…` had asserted the regression, with calls from 17 s before the upload's end.
+Its calls are now from 12 s after it.
+
 **Still open.** A query has no time. So both bugs remain for a client that sends only queries after its upload. `small_queries_between_an_upload_and_its_new_token_get_progress_and_run` and
 `queries_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended` are expected to fail. The first and `frequent_calls_do_not_keep_a_connection_without_a_token_suspended` send the same bytes at the same times
 for 10 s, and need opposite answers. Only a new field of the protocol could separate them.

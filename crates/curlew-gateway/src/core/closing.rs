@@ -118,6 +118,7 @@ pub(super) fn refuse_token(shard: &mut ShardState, id: ConnectionId, error: Call
         && error.system_code() == Some(SystemCode::TokenExpired)
     {
         suspension.token_due_ms = shard.upstream.get_cluster_time_ms(shard.now);
+        suspension.backlog_end_ms = None;
         return outbox::send_frame(shard, id, &ServerFrame::Progress { needs_token: true });
     }
     match DisconnectReason::from_token_error(&error) {

@@ -12,7 +12,7 @@ use crate::wire::Format;
 /// How long a stalled connection delays a drain.
 const DRAIN_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same if it awaits a reply. A socket that is read at 10 KB/s accepts bytes only every few seconds.
-const DRAIN_REPLY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const DRAIN_REPLY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns when a connection that gets a heartbeat now needs the next. That is slightly after the next
 /// ping of an idle client, whose answer then takes its place. Many connections share each such time.

@@ -169,8 +169,8 @@ fn decode_message(
 }
 
 /// Decides by a deferred mutation's `first_sent_ms` whether connection `id`, if it is suspended, may have a token
-/// behind it. A mutation from before the token was due is part of a backlog, even if it arrives whole. A much later one
-/// shows that the client had no token to send in time.
+/// behind it. A mutation that was sent before the backlog had arrived is part of it, even if it arrives whole. A much
+/// later one shows that the client had no token by the time at which an idle connection closes.
 fn check_backlog_age(shard: &mut ShardState, id: ConnectionId, encoding: Encoding, bytes: &[u8]) {
     let connection = &shard.connections[id];
     if connection.suspension.is_none()
@@ -179,11 +179,15 @@ fn check_backlog_age(shard: &mut ShardState, id: ConnectionId, encoding: Encodin
     {
         return;
     }
-    let Ok(ClientFrame::Mutate { first_sent_ms, .. }) = decode_message(shard, id, encoding, bytes) else {
-        return;
-    };
+    let (frame, now_ms) =
+        (decode_message(shard, id, encoding, bytes), shard.upstream.get_cluster_time_ms(shard.now));
     let Some(suspension) = &mut shard.connections[id].suspension else { return };
-    let lateness = Duration::from_millis(first_sent_ms.saturating_sub(suspension.token_due_ms));
+    let backlog_end_ms = suspension.backlog_end_ms.get_or_insert(now_ms);
+    let Ok(ClientFrame::Mutate { first_sent_ms, .. }) = frame else { return };
+    if first_sent_ms <= suspension.token_due_ms {
+        *backlog_end_ms = now_ms;
+    }
+    let lateness = Duration::from_millis(first_sent_ms.saturating_sub(*backlog_end_ms));
     if lateness.is_zero() {
         suspension.deadline += std::mem::take(&mut suspension.idle_time);
         report_progress(shard, id);

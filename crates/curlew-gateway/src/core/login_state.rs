@@ -72,6 +72,9 @@ pub(super) struct Suspension {
     pub idle_time: Duration,
     /// The cluster time at which the client last needed a token: at the expiry, or at `needsToken`.
     pub token_due_ms: u64,
+    /// The cluster time at which the first deferred message, or the last mutation from before `token_due_ms`, arrived.
+    /// A token that the client had by then is still queued.
+    pub backlog_end_ms: Option<u64>,
 }
 
 #[derive(Default)]

@@ -65,6 +65,7 @@ pub(super) fn handle_token_deadline(shard: &mut ShardState, id: ConnectionId) {
                 input_at: shard.now,
                 idle_time: Duration::ZERO,
                 token_due_ms: shard.upstream.get_cluster_time_ms(shard.now),
+                backlog_end_ms: None,
             }));
             operations::interrupt_operation(shard, id);
         }

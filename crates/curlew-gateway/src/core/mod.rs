@@ -77,6 +77,7 @@ pub use self::admission::EventStreamRequest;
 pub use self::balance::ConnectionCounter;
 pub(crate) use self::bulk_targets::SessionStep;
 pub use self::calls::HttpCallOptions;
+pub(crate) use self::deadlines::DRAIN_REPLY_STALL_TIMEOUT;
 pub use self::delivery::WriteResult;
 pub(crate) use self::moves::MOVE_TIMEOUT;
 pub(crate) use self::output::DisconnectReason;

@@ -27,7 +27,7 @@ use super::token_workers::TokenWorkers;
 use super::write_batch::WriteBatch;
 use super::write_threads::WriteThreads;
 use super::writer::{Socket, Writer};
-use crate::core::{ConnectionId, Core, Output};
+use crate::core::{ConnectionId, Core, DRAIN_REPLY_STALL_TIMEOUT, Output};
 use crate::token::read_unix_time_ms;
 use crate::{Connector, GatewayConfig, InputState};
 
@@ -188,7 +188,7 @@ impl Shard {
                 && self
                     .lingering
                     .get(&id)
-                    .is_some_and(|socket| socket.stream.iter().any(ClientSocket::has_unsent))
+                    .is_some_and(|socket| socket.stream.iter().any(ClientSocket::is_delivering))
             {
                 self.linger_deadlines.push_back((id, now + LINGER_TIMEOUT, stall_deadline));
             } else {
@@ -264,9 +264,11 @@ impl Shard {
             ShardMessage::Written(batch) => self.return_sockets(now, batch, writer),
             ShardMessage::Drain => {
                 self.core.begin_drain(now);
-                // As in the core, a stalled client must not delay a drain.
-                self.stall_timeout = Duration::ZERO;
-                self.linger_deadlines.iter_mut().for_each(|(.., stall_deadline)| *stall_deadline = now);
+                // The last bytes of a closed connection may be a reply's, so they get the time that the core gives one.
+                self.stall_timeout = self.stall_timeout.min(DRAIN_REPLY_STALL_TIMEOUT);
+                for (.., stall_deadline) in &mut self.linger_deadlines {
+                    *stall_deadline = (now + self.stall_timeout).min(*stall_deadline);
+                }
             }
             ShardMessage::Stop { deadline } => self.stop_deadline = Some(deadline),
         }

@@ -11,6 +11,7 @@ use mio::{Interest, Registry, Token};
 use rustls::ServerConnection;
 use socket2::SockRef;
 
+use super::tcp_info::read_tcp_info;
 use crate::InputState;
 
 /// One turn of a shard's loop reads at most this from a socket, so that no client can monopolize it.
@@ -111,6 +112,14 @@ impl ClientSocket {
     pub fn measure_unsent(&self) -> usize {
         let has_records = self.session.as_ref().is_some_and(|session| session.wants_write());
         self.unsent.len() + if has_records { ENCRYPT_CHUNK_BYTES } else { 0 }
+    }
+
+    /// Returns whether there are such bytes, or the kernel holds some for a client that has not stopped acknowledging.
+    pub fn is_delivering(&self) -> bool {
+        self.has_unsent()
+            || read_tcp_info(self.as_fd()).is_some_and(|info| {
+                (info.unsent_bytes > 0 || info.unacknowledged_count > 0) && !info.is_stalled
+            })
     }
 
     /// Returns the part of `buffer` that must be sent for its part `plaintext`, after appending that if the

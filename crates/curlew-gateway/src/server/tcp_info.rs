@@ -10,6 +10,8 @@ use curlew_paths::SegmentCounts;
 pub struct TcpInfo {
     /// For a listener, the length of the accept queue.
     pub unacknowledged_count: u32,
+    /// The bytes that the kernel has accepted and not sent.
+    pub unsent_bytes: u32,
     /// The totals of the connection.
     pub segments: SegmentCounts,
     /// The present timeout, with its backoff.
@@ -43,6 +45,7 @@ pub fn read_tcp_info(socket: BorrowedFd<'_>) -> Option<TcpInfo> {
     };
     (status == 0).then_some(TcpInfo {
         unacknowledged_count: words[6], // `tcpi_unacked`
+        unsent_bytes: words[36],        // `tcpi_notsent_bytes`
         segments: SegmentCounts {
             sent_count: words[39],                         // `tcpi_data_segs_out`
             lost_count: words[25].wrapping_sub(words[54]), // `tcpi_total_retrans` and `tcpi_dsack_dups`

@@ -1,10 +1,16 @@
 //! A drain answers every call that the gateway has accepted.
 
+use std::net::TcpStream;
+use std::thread;
 use std::time::Duration;
 
 use curlew_gateway::Topology;
+use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
+use serde_json::json;
+use socket2::{Domain, Socket, Type};
 
+use crate::loopback::{TestGateway, TestSocket, wait_until};
 use crate::model::{create_config, mint_token};
 use crate::simulation::{START_UNIX_TIME_MS, Simulation};
 
@@ -82,4 +88,35 @@ fn a_stalled_client_delays_a_drain_by_1_s_or_by_10_s_if_it_awaits_a_reply() {
         simulation.run_for_ms(200);
         assert!(simulation.core.is_idle());
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply() {
+    let mut gateway = TestGateway::start(|_| {});
+    let stream = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    stream.set_recv_buffer_size(1).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    stream.connect(&gateway.address.into()).unwrap();
+    let url = format!("ws://{}/v1/ws", gateway.address);
+    let mut socket = TestSocket(tungstenite::client(url, TcpStream::from(stream)).unwrap().0).join_room("a");
+    // The event exceeds the client's window, but it and the reply fit the gateway's send buffer.
+    let epoch = gateway.cluster.lock().commit(&["a"], &json!("x".repeat(8_000))).epoch;
+    socket.send_json(json!({ "mutate": {
+        "id": 2, "name": "emit", "session": "0".repeat(32), "epoch": epoch,
+        "firstSentMs": read_unix_time_ms(), "previous": 0, "lowest": 2,
+    } }));
+    wait_until(|| !gateway.cluster.lock().outcomes.is_empty());
+    let handle = gateway.handle.take().unwrap();
+    let drain = thread::spawn(|| handle.drain());
+    // A ping resets a socket that the gateway has closed, which it did after 1 s.
+    for _ in 0..5 {
+        thread::sleep(Duration::from_millis(500));
+        socket.send_json(json!({ "ping": {} }));
+    }
+    let mut read_text =
+        || socket.0.read().expect("the connection lasts until the reply").into_text().unwrap();
+    while !read_text().starts_with(r#"{"reply""#) {}
+    drop(socket);
+    drain.join().unwrap();
 }

@@ -608,8 +608,28 @@ fn send_backlog(simulation: &mut Simulation, first_sent_ms: Option<u64>) {
 
 #[test]
 fn calls_that_fill_the_link_do_not_keep_a_connection_without_a_token_suspended() {
+    // The upload ends after 30 s. These calls were sent over 10 s after that.
     let mut simulation = upload_past_expiry();
-    send_backlog(&mut simulation, Some(START_UNIX_TIME_MS + 13_000));
+    send_backlog(&mut simulation, Some(START_UNIX_TIME_MS + 42_000));
+    assert_eq!(simulation.read_transcript(0, 0), ["closed token_expired"]);
+}
+
+#[test]
+fn a_token_may_be_as_late_behind_mutations_as_on_an_idle_connection() {
+    // The provider answers long after the expiry, but within 10 s of the upload's end.
+    for first_sent_ms in [13_000, 29_000, 39_000] {
+        let mut simulation = upload_past_expiry();
+        send_backlog(&mut simulation, Some(START_UNIX_TIME_MS + first_sent_ms));
+        assert_eq!(simulation.read_transcript(0, 0), [""; 0], "sent after {first_sent_ms} ms");
+    }
+    assert!(run_whole_calls_before_token(upload_past_expiry(), Some(START_UNIX_TIME_MS + 29_000)));
+
+    // More calls from before the expiry follow the upload, until 52 s.
+    let mut simulation = upload_past_expiry();
+    send_backlog(&mut simulation, Some(START_UNIX_TIME_MS));
+    send_backlog(&mut simulation, Some(START_UNIX_TIME_MS + 55_000));
+    assert_eq!(simulation.read_transcript(0, 0), [""; 0]);
+    send_backlog(&mut simulation, Some(START_UNIX_TIME_MS + 66_000));
     assert_eq!(simulation.read_transcript(0, 0), ["closed token_expired"]);
 }
 

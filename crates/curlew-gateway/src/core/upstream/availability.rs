@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_protocol::link::{STATUS_INTERVAL_MS, UnavailableReason};
+use curlew_protocol::link::{LinkStatus, STATUS_INTERVAL_MS, UnavailableReason};
 
 use crate::core::output::DisconnectReason;
 
@@ -15,6 +15,8 @@ pub(super) const SILENT_OUTAGE_GRACE: Duration = Duration::from_millis(1500);
 const MAX_SILENT_OUTAGE: Duration = Duration::from_millis(1900);
 /// How long a node that runs takes to be heard after a pause: three intervals between its statuses.
 const PAUSE_RECOVERY_TIME: Duration = Duration::from_millis(3 * STATUS_INTERVAL_MS);
+/// A status that is older than this on arrival has waited in a queue, as during a pause.
+const MAX_STATUS_AGE: Duration = Duration::from_millis(250);
 
 pub(super) struct Availability {
     /// When a node last said that it serves.
@@ -24,6 +26,8 @@ pub(super) struct Availability {
     /// When listeners are told that no node answers, even after a pause. A pause that leaves no time to hear the
     /// nodes before it removes it: the links may have timed out, and the notice would only disconnect everybody.
     notice_deadline: Option<Duration>,
+    /// The cluster time and the arrival time of the last status that had not waited, by which later ones are dated.
+    time_reference: Option<(u64, Duration)>,
 }
 
 /// Why clients are refused, if they are.
@@ -36,16 +40,34 @@ pub(in crate::core) struct Refusals {
 
 impl Availability {
     pub fn new(now: Duration) -> Self {
-        Self { served_at: now, in_majority_at: now, notice_deadline: None }
+        Self { served_at: now, in_majority_at: now, notice_deadline: None, time_reference: None }
     }
 
-    pub fn record_status(&mut self, now: Duration, unavailable: Option<UnavailableReason>) {
+    pub fn record_status(&mut self, now: Duration, status: &LinkStatus) {
+        let (unavailable, mut sent_at) = (status.unavailable, now);
         if unavailable.is_none() {
             self.served_at = now;
+            sent_at = self.estimate_send_time(now, status.time_ms);
         }
         if matches!(unavailable, None | Some(UnavailableReason::CatchingUp)) {
-            (self.in_majority_at, self.notice_deadline) = (now, Some(now + MAX_SILENT_OUTAGE));
+            self.in_majority_at = now;
+            self.notice_deadline = self.notice_deadline.max(Some(sent_at + MAX_SILENT_OUTAGE));
         }
+    }
+
+    /// Returns when the status with the cluster time `time_ms` was sent. One that waited in its socket during a pause
+    /// does not show that its node still runs. The result leaves [`PAUSE_RECOVERY_TIME`] before the notice.
+    fn estimate_send_time(&mut self, now: Duration, time_ms: u64) -> Duration {
+        if let Some((reference_ms, arrived_at)) = self.time_reference
+            && now + PAUSE_RECOVERY_TIME <= arrived_at + MAX_SILENT_OUTAGE
+            && let sent_at =
+                arrived_at.saturating_add(Duration::from_millis(time_ms.saturating_sub(reference_ms)))
+            && now.saturating_sub(sent_at) > MAX_STATUS_AGE
+        {
+            return sent_at;
+        }
+        self.time_reference = Some((time_ms, now));
+        now
     }
 
     /// Discounts a period in which this process did not run, which says nothing about the nodes.

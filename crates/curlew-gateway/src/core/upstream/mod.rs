@@ -374,7 +374,7 @@ impl Upstream {
         }
         let is_active = self.get_active_id() == Some(id);
         let is_authoritative = is_active || !self.is_serving(now);
-        self.availability.record_status(now, status.unavailable);
+        self.availability.record_status(now, &status);
         // A node that does not serve may have no estimate, and then reports its own clock.
         if status.unavailable.is_none() && is_authoritative {
             self.cluster_time = (status.time_ms, now);

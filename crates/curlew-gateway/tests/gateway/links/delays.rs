@@ -166,3 +166,30 @@ fn listeners_stay_if_their_node_is_heard_soon_after_a_pause_of_any_length() {
         assert_eq!(simulation.read_transcript(0, 3_000), [""; 0], "a pause of {pause_ms} ms");
     }
 }
+
+#[test]
+fn statuses_that_waited_through_a_pause_do_not_postpone_the_notice_of_silent_nodes() {
+    // The node falls silent `running_ms` into the pause.
+    for (pause_ms, running_ms) in [(800, 100), (1_200, 200), (1_400, 100), (1_400, 700), (1_400, 1_400)] {
+        let mut simulation = start_simulation();
+        let statuses =
+            hold_responses(&mut simulation, |response| matches!(response, LinkResponse::Status(_)));
+        simulation.run_for_ms(100);
+        let Some(LinkResponse::Status(mut status)) = statuses.take().pop_back() else { panic!("no status") };
+        simulation.map_response = Box::new(|response| vec![response]);
+        simulation.add_client(None);
+        simulation.join(0, &["a"]);
+        simulation.read_transcript(0, 500);
+        simulation.cluster.nodes[0].is_silent = true;
+        let link = simulation.list_links(0)[0];
+        simulation.now += Duration::from_millis(pause_ms);
+        status.time_ms += 500;
+        for _ in 0..running_ms / 100 {
+            status.time_ms += 100;
+            simulation.core.handle_link_response(simulation.now, link, LinkResponse::Status(status.clone()));
+        }
+        let case = format!("a pause of {pause_ms} ms, with statuses for {running_ms} ms");
+        assert_eq!(simulation.read_transcript(0, running_ms + 1_400 - pause_ms), [""; 0], "{case}");
+        assert_eq!(simulation.read_transcript(0, 600), ["unavailable unreachable"], "{case}");
+    }
+}
