@@ -324,6 +324,20 @@ def test_missed_occurrences_coalesce_unless_a_run_was_slow(
     assert ("task_once" not in get_broken_promises(history)) == is_valid
 
 
+@pytest.mark.parametrize(
+    ("first_run_ms", "next_due_ms", "is_valid"), [(4100, 3000, True), (12_100, 3000, False), (12_100, 12_500, True)]
+)
+def test_a_slow_run_excuses_no_catch_up_of_over_four_intervals(
+    first_run_ms: int, next_due_ms: int, is_valid: bool
+) -> None:
+    history = create_valid_history()
+    history.repeated_occurrences = [(500, 2000)]
+    append_commit(history, "tick", {"everyMs": 500, "dueMs": 2000}, first_run_ms)
+    append_commit(history, "tick", {"everyMs": 500, "dueMs": 2500}, first_run_ms + 10)
+    append_commit(history, "tick", {"everyMs": 500, "dueMs": next_due_ms}, first_run_ms + 410)
+    assert ("task_once" not in get_broken_promises(history)) == is_valid
+
+
 def test_lost_response_may_commit() -> None:
     history = create_valid_history()
     update_attempt(history, TRANSFER, response={})

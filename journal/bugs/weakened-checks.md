@@ -66,7 +66,7 @@ With four new ones, all 45 are caught. The latest first failure is at seed 572, 
 
 ## A later reading
 
-A model that wrote none of these checks read those that were still wrong or weaker than before. Its verdicts are model-labelled, and nobody else has read its own changes.
+A model that wrote none of these checks read those that were still wrong or weaker than before. Its verdicts are model-labelled. Another model [read the five that it loosened](#the-five-looser-checks).
 It found [one bug of the product](unnamed-result-shown-as-error.md). The sections above had covered only the rate limit's scenario, the early end after a rollback and P5's 2 s among them.
 
 ### Failing seeds
@@ -140,3 +140,15 @@ Files had been damaged only before each command. Two new scenarios damage each k
 They did reach the error that the tester of seed 76995 had predicted: the check of a readmission's report failed on damage to a file that was already linked. Only such damage is now exempt.
 
 The simulator runs neither the archive's files, nor the bundler, logins, secrets or a node's memory limit, so their fixes have only their own tests.
+
+## The five looser checks
+
+An independent model tester, which wrote none of them, compared each with its promise. The verdicts are model-labelled. Each old check was wrong, and two new ones were too loose.
+
+| Check | Why the old one was wrong | The new one |
+|---|---|---|
+| `check_seal` | An empty node stores no seal, and may drop it. | **As strict.** It forgets only the seal of a node that has no data and has entered no epoch. A restart drops that seal too, so no promise can depend on it. |
+| `may_refuse_epoch` | A removed node misses a recovery as a lost one does. | **Tightened.** One former member excused every `unknown_epoch` for the rest of the run. The message names both epochs, and the node's must now be neither the request's nor one that has retired it. That also narrows the exception for lost members. Test: `a_former_member_does_not_excuse_the_refusal_of_a_retired_epoch`. |
+| `wait_for_pending_requests` | It required more than the rate limit allows. | **As strict.** It adds only the backlog's time at that limit, and nothing in a run without one. |
+| `check_command_result` | A kept file is a link, so later damage changes it after the report's count. | **As strict as a report can be checked.** Damage before the request to keep the files is still checked. Later damage to another file of that node is exempt too, but the scenario of the steps then compares the kept records themselves. |
+| The audit's `find_next_due_times` | It ignored the documented catch-up after a slow run. | **Tightened.** After one repeated run, every occurrence of an outage of any length could run, whereas the promise ends at four intervals. A run starts after the previous one, which now bounds it. Test: `test_a_slow_run_excuses_no_catch_up_of_over_four_intervals`. |

@@ -10,6 +10,8 @@ OVERDUE_MS = 2000
 OVERDUE_COMMIT_COUNT = 200
 # How long after a slow run an occurrence that it has delayed may start, and still skip no later one.
 CATCH_UP_WINDOW_MS = 1000
+# A run that starts this many intervals late skips the missed occurrences, even after a slow run.
+MAX_CATCH_UP_COUNT = 4
 
 
 def check_entries(history: History, states: list[State]) -> Iterator[Finding]:
@@ -49,10 +51,11 @@ def check_expiry_tasks(history: History, states: list[State]) -> Iterator[Findin
         yield Finding("task_runs", f"the task of {claim} was overdue while other calls committed")
 
 
-def find_next_due_times(entry: JsonObject, slow_entries: list[JsonObject]) -> range:
+def find_next_due_times(entry: JsonObject, slow_entries: list[JsonObject], previous_run_ms: int) -> range:
     """Returns the times at which the occurrence after that of `entry` may be due.
 
     Missed ones coalesce. But a slow run's `timeMs` is ahead of its start, and the occurrences that it delays catch up.
+    The run started after `previous_run_ms`, the time of the previous one. One interval allows for a new leader's clock.
     """
     every_ms, due_ms, time_ms = entry["args"]["everyMs"], entry["args"]["dueMs"], entry["timeMs"]
     coalesced_ms = time_ms - (time_ms - due_ms) % every_ms + every_ms
@@ -62,12 +65,15 @@ def find_next_due_times(entry: JsonObject, slow_entries: list[JsonObject]) -> ra
         and other["timeMs"] >= due_ms - CATCH_UP_WINDOW_MS
         for other in slow_entries
     )
-    return range(due_ms + every_ms if is_slow else coalesced_ms, coalesced_ms + 1, every_ms)
+    missed_count = (previous_run_ms - due_ms) // every_ms - 1
+    earliest_ms = due_ms + (missed_count + 1 if missed_count >= MAX_CATCH_UP_COUNT else 1) * every_ms
+    return range(min(earliest_ms, coalesced_ms) if is_slow else coalesced_ms, coalesced_ms + 1, every_ms)
 
 
 def check_interval_tasks(history: History) -> Iterator[Finding]:
     next_due_ms: dict[int, int] = {}
     early_due_times: dict[int, range] = {}
+    run_times_ms: dict[int, int] = {}
     repeated = set(history.repeated_occurrences)
     slow_entries = [
         each for each in history.journal if (each["args"].get("everyMs"), each["args"].get("dueMs")) in repeated
@@ -90,7 +96,8 @@ def check_interval_tasks(history: History) -> Iterator[Finding]:
             elif (args["dueMs"] - expected_ms) % every_ms:
                 yield Finding("task_runs", f"an interval task left its original times: {entry}")
         if entry["kind"] in ("tick", "cronTick"):
-            due_times = find_next_due_times(entry, slow_entries)
+            due_times = find_next_due_times(entry, slow_entries, run_times_ms.get(every_ms, 0))
+            run_times_ms[every_ms] = entry["timeMs"]
             early_due_times[every_ms], next_due_ms[every_ms] = due_times[:-1], due_times[-1]
         for every_ms, due_ms in list(next_due_ms.items()):
             if is_overdue(history, index, due_ms):

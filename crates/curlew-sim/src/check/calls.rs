@@ -166,7 +166,7 @@ impl Checker {
             Some(SystemCode::Unavailable | SystemCode::Overloaded | SystemCode::TokenExpired) => true,
             _ if is_expected_refusal => true,
             Some(SystemCode::UnknownProcedure) => self.is_loss_accepted,
-            Some(SystemCode::UnknownEpoch) => self.may_refuse_epoch(),
+            Some(SystemCode::UnknownEpoch) => self.may_refuse_epoch(error),
             _ => false,
         };
         self.coverage.record_if(is_expected_refusal, Path::InvalidCallRefused);
@@ -202,7 +202,7 @@ impl Checker {
                 let is_justified = match error.system_code() {
                     Some(SystemCode::UnknownProcedure | SystemCode::UnknownRoom) => self.is_loss_accepted,
                     Some(SystemCode::TimeLimitExceeded | SystemCode::TokenExpired) => true,
-                    Some(SystemCode::UnknownEpoch) => self.may_refuse_epoch(),
+                    Some(SystemCode::UnknownEpoch) => self.may_refuse_epoch(error),
                     _ => error.http_status() == 429 || error.http_status() >= 500,
                 };
                 return assert!(is_justified, "a read failed: {error}");

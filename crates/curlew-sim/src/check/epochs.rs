@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use curlew_consensus::{AppliedState, Membership};
-use curlew_types::{CallResult, Cursor, Epoch, Lineage};
+use curlew_types::{CallError, CallResult, Cursor, Epoch, Lineage};
 
 use super::history::History;
 use super::{Checker, ReadFloor};
@@ -93,10 +93,16 @@ impl Checker {
         self.epochs.values().any(|record| !record.lost_hosts.is_empty())
     }
 
-    /// Returns whether a node may get a request with an epoch that its own does not include. A removed node that has
-    /// not heard of its removal commits nothing, so unlike a lost member it excuses no stale read.
-    pub(super) fn may_refuse_epoch(&self) -> bool {
-        self.has_lost_members() || self.has_former_members
+    /// Returns whether `error`, an `unknown_epoch`, is justified: a node was left in an epoch, and the node's epoch that
+    /// the message names has not retired the request's. A removed node that has not heard of its removal commits nothing,
+    /// so unlike a lost member it excuses no stale read.
+    pub(super) fn may_refuse_epoch(&self, error: &CallError) -> bool {
+        let mut epochs =
+            error.message.split("epoch ").filter_map(|rest| rest.split(' ').next()?.parse().ok());
+        let (Some(requested), Some(own)) = (epochs.next(), epochs.next()) else { return false };
+        let is_retired =
+            self.epochs.get(&own).is_some_and(|record| record.lineage.retired_epochs.contains(&requested));
+        (self.has_lost_members() || self.has_former_members) && requested != own && !is_retired
     }
 
     /// Returns whether `epoch` is `other`, has retired it, or is of a later restore.
@@ -155,5 +161,29 @@ impl Checker {
     pub fn count_shared_records(&self, epoch: Epoch, other: Epoch) -> (usize, usize) {
         let history = self.get_history(epoch);
         (history.records.len(), measure_common_prefix(history, self.get_history(other)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::config::Config;
+    use crate::random::Random;
+
+    #[test]
+    fn a_former_member_does_not_excuse_the_refusal_of_a_retired_epoch() {
+        let mut checker = Checker::new(&Config::draw(&mut Random::seed_from_u64(0)));
+        let [first, second] = [1, 2].map(|random| Epoch::from_random(7, random));
+        let refuse = |epoch, requested| {
+            Lineage { cluster_id: 7, epoch, ..Lineage::default() }.check_epoch(requested).unwrap_err()
+        };
+        let lineage = Lineage { cluster_id: 7, epoch: second, retired_epochs: vec![first] };
+        checker.epochs.insert(second, EpochRecord { lineage, ..EpochRecord::default() });
+        assert!(!checker.may_refuse_epoch(&refuse(first, second)));
+        checker.has_former_members = true;
+        assert!(checker.may_refuse_epoch(&refuse(first, second)));
+        assert!(!checker.may_refuse_epoch(&refuse(second, first)));
     }
 }
