@@ -9,6 +9,6 @@ missing locale data. 162 combinations of values, formats and options gave Node's
 
 **Rejected.** A partial `Intl.NumberFormat`. A stored bundle that [detects it](stored-bundle-detects-new-globals.md) would leave its working fallback, and throw.
 
-**Cost.** None. An application gets the fix with its next deploy.
+**Cost.** None. A direct use of `Intl.NumberFormat`, which the guide lists as absent, still throws `not a function`. An application gets the fix with its next deploy.
 
 **Test.** `luxon formats a duration` in `crates/curlew/tests/packages_app`.

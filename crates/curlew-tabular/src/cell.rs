@@ -45,6 +45,12 @@ pub fn write_cell(
             let elements = split_array(text).filter(|_| has_arrays || !text.starts_with("{{"));
             let elements =
                 elements.with_context(|| format!("expected {value_type}, got {}", quote_cell(text)))?;
+            // A longer set has a space after each comma, which is invalid in an array.
+            ensure!(
+                !(elements.len() == 1 && text.len() > 3 && text.starts_with("{'") && text.ends_with("'}")),
+                "{} may be a Python set, or a PostgreSQL array whose element has quotes; write it as a JSON array",
+                quote_cell(text)
+            );
             msgpack::write_array_len(output, elements.len() as u32);
             for element in elements {
                 match element {
