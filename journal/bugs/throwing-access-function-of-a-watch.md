@@ -8,6 +8,9 @@ describes as an error after which the query stays watched. No result followed.
 **The fix.** The watch ends with `access_denied`, whose message has the thrown code and message, and which keeps an `AppError`'s data. After a timeout it ends with `unavailable`, so
 the clients watch again: a paused machine must not end a watch for good. Keeping the watch was rejected, because a function that throws refuses access to a room too.
 
+**What the fix broke.** Five of 3,899 simulator seeds, 137 the first, then told an allowed caller `access_denied`, because a node had crashed in the access
+function. That is no verdict, so it keeps the code `procedure_failed`, as in 0.4.0. The 100 seeds that ran before the fix was committed did not reach the case.
+
 **Cost.** A client that matched the code of an `AppError` from a watched query's access function now gets `access_denied`. A plain call still gets the thrown error.
 
 **Test.** `an_access_function_that_fails_ends_its_watch_with_a_code_that_ends_watches`.

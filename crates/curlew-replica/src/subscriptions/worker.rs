@@ -160,6 +160,8 @@ impl WatchWorker {
 fn convert_to_refusal(error: CallError) -> CallError {
     let code = match error.system_code() {
         Some(SystemCode::AccessDenied) => return error,
+        // A node's crash says nothing about the caller's access.
+        _ if error.is_node_crash() => return error,
         // A timeout is no verdict, and clients watch again after this code.
         Some(SystemCode::TimeLimitExceeded) => SystemCode::Unavailable,
         _ => SystemCode::AccessDenied,
