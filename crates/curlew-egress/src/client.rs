@@ -32,7 +32,7 @@ use crate::http2::{Http2Pool, StreamError};
 use crate::limits::{IDLE_CONNECTION_TIMEOUT, MAX_BUFFER_BYTES};
 use crate::permits::{Permit, PermitPool};
 use crate::resolver::{GuardedResolver, ResolveError};
-use crate::socket::{Http1Socket, Socket};
+use crate::socket::{AttemptSocket, Socket};
 
 /// A response's body grows past this size only with a permit for its bytes.
 const MAX_SMALL_BODY_BYTES: usize = 16 << 10;
@@ -225,8 +225,8 @@ impl Sender {
     ) -> Result<Http1Result, AttemptOutcome> {
         let mut socket = None;
         let result = self.run_http1_exchange(request, origin, timer, &mut socket).await;
-        if let (Err(AttemptOutcome::Unanswered(_)), Some(socket)) = (&result, socket) {
-            socket.discard_request();
+        if let Some(socket) = socket {
+            socket.finish_attempt(!matches!(result, Err(AttemptOutcome::Unanswered(_))));
         }
         result
     }
@@ -237,7 +237,7 @@ impl Sender {
         request: &Request<Bytes>,
         origin: &str,
         timer: &mut AttemptTimer<'_>,
-        socket: &mut Option<Http1Socket>,
+        socket: &mut Option<AttemptSocket>,
     ) -> Result<Http1Result, AttemptOutcome> {
         let mut request = request.clone().map(Full::new);
         let connection = capture_connection(&mut request);
@@ -246,7 +246,9 @@ impl Sender {
         // The client takes another connection if the first has closed before the request's first byte.
         let mut response = poll_fn(|context| {
             let poll = Pin::new(&mut pending_response).poll(context);
-            *socket = connection.connection_metadata().as_ref().and_then(Http1Socket::find_socket);
+            if let Some(connected) = &*connection.connection_metadata() {
+                AttemptSocket::update_handle(socket, connected);
+            }
             poll
         });
         // The client takes a connection and passes the request to it in one poll.

@@ -1,63 +1,83 @@
 //! Decides what the kernel does with the unsent bytes of an HTTP/1.1 connection when that closes.
 
 use std::io::{self, IoSlice};
+use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 use hyper::http::Extensions;
 use hyper_rustls::MaybeHttpsStream;
 use hyper_util::client::legacy::connect::{Connected, Connection};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 pub(crate) type Socket = MaybeHttpsStream<TokioIo<TcpStream>>;
 
-/// It has no linger time from a request's first byte to its response's first byte, and after
-/// [`Self::discard_request`]. So an unanswered request is discarded, and an origin that answers before it has read a
-/// body still gets the rest. It stays open while the library or an attempt has a handle.
+/// It stays open while the library or an attempt has a handle.
 pub(crate) struct Http1Socket(Arc<Mutex<SocketState>>);
 
 struct SocketState {
     socket: TokioIo<Socket>,
-    /// The client flushes once for each request, so the next write starts another.
-    is_flushed: bool,
-    is_awaiting_response: bool,
+    /// The number of attempts that have got this connection.
+    attempt_count: u64,
+}
+
+/// An attempt's handle of its socket. The socket has no linger time until the attempt ends, so a crash discards the request.
+pub(crate) struct AttemptSocket {
+    state: Arc<Mutex<SocketState>>,
+    attempt_number: u64,
 }
 
 impl Http1Socket {
     pub fn new(socket: Socket) -> Self {
-        let state =
-            SocketState { socket: TokioIo::new(socket), is_flushed: true, is_awaiting_response: false };
+        let state = SocketState { socket: TokioIo::new(socket), attempt_count: 0 };
+        // The library may get a response and close the connection before a preempted attempt has its handle.
+        _ = state.get_tcp_socket().set_linger(None);
         Self(Arc::new(Mutex::new(state)))
     }
+}
 
-    /// Returns another handle of the socket that `connected` describes, unless that is closed.
-    pub fn find_socket(connected: &Connected) -> Option<Self> {
+// An option or a shutdown fails only after a reset, which has discarded the unsent bytes.
+impl AttemptSocket {
+    /// Makes `handle` that of the socket that `connected` describes, unless that is closed.
+    pub fn update_handle(handle: &mut Option<Self>, connected: &Connected) {
         let mut extras = Extensions::new();
         connected.get_extras(&mut extras);
-        extras.get::<Weak<Mutex<SocketState>>>()?.upgrade().map(Self)
+        if let Some(state) = extras.get::<Weak<Mutex<SocketState>>>().and_then(Weak::upgrade)
+            && handle.as_ref().is_none_or(|handle| !Arc::ptr_eq(&handle.state, &state))
+        {
+            let mut locked = state.lock();
+            locked.attempt_count += 1;
+            _ = locked.get_tcp_socket().set_linger(Some(Duration::ZERO));
+            let attempt_number = locked.attempt_count;
+            drop(locked);
+            *handle = Some(Self { state, attempt_number });
+        }
     }
 
-    /// Makes the close discard the unsent bytes of the current request, whatever part of a response has arrived.
-    pub fn discard_request(&self) {
-        let mut state = self.0.lock();
-        state.is_awaiting_response = false;
-        // It fails only after a reset, which has discarded them.
-        _ = state.set_lingering(false);
+    /// An origin that has answered before it has read a body still gets the rest. Otherwise the connection is reset.
+    pub fn finish_attempt(self, is_answered: bool) {
+        let state = self.state.lock();
+        // The library passes a connection on once it has read a response.
+        if state.attempt_count == self.attempt_number {
+            let socket = state.get_tcp_socket();
+            // The library would write the rest of the request before it closes the socket, however long that takes.
+            _ = if is_answered { socket.set_linger(None) } else { socket.shutdown(Shutdown::Write) };
+        }
     }
 }
 
 impl SocketState {
-    fn set_lingering(&self, is_lingering: bool) -> io::Result<()> {
-        let stream = match self.socket.inner() {
+    fn get_tcp_socket(&self) -> SockRef<'_> {
+        SockRef::from(match self.socket.inner() {
             MaybeHttpsStream::Http(stream) => stream.inner(),
             MaybeHttpsStream::Https(stream) => stream.inner().get_ref().0.inner().inner(),
-        };
-        #[allow(deprecated, reason = "only a positive linger time blocks the thread")]
-        if is_lingering { stream.set_linger(None) } else { stream.set_zero_linger() }
+        })
     }
 }
 
@@ -73,13 +93,7 @@ impl AsyncRead for Http1Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (mut state, filled_bytes) = (self.0.lock(), buffer.filled().len());
-        ready!(Pin::new(&mut state.socket).poll_read(context, buffer))?;
-        if buffer.filled().len() > filled_bytes && std::mem::take(&mut state.is_awaiting_response) {
-            // Some kernels refuse options after a reset, which must not lose the response.
-            _ = state.set_lingering(true);
-        }
-        Poll::Ready(Ok(()))
+        Pin::new(&mut self.0.lock().socket).poll_read(context, buffer)
     }
 }
 
@@ -93,12 +107,7 @@ impl AsyncWrite for Http1Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut state = self.0.lock();
-        if std::mem::take(&mut state.is_flushed) {
-            state.is_awaiting_response = true;
-            state.set_lingering(false)?;
-        }
-        Pin::new(&mut state.socket).poll_write_vectored(context, slices)
+        Pin::new(&mut self.0.lock().socket).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -106,9 +115,7 @@ impl AsyncWrite for Http1Socket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let mut state = self.0.lock();
-        state.is_flushed = true;
-        Pin::new(&mut state.socket).poll_flush(context)
+        Pin::new(&mut self.0.lock().socket).poll_flush(context)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

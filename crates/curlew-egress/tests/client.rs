@@ -307,3 +307,60 @@ fn an_origin_gets_the_rest_of_a_body_only_if_it_has_answered() {
         cases.map(|(_, is_complete)| is_complete)
     );
 }
+
+/// Starts an attempt whose body exceeds the client's send buffer, and returns the origin's end after `response`.
+fn start_stalled_upload(
+    client: &EgressClient,
+    response: &[u8],
+    timeout: Duration,
+) -> (TcpStream, Receiver<AttemptOutcome>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    // A send buffer grows with the size and the number of the acknowledged segments.
+    let socket = socket2::SockRef::from(&listener);
+    socket.set_tcp_mss(536).and_then(|()| socket.set_recv_buffer_size(4096)).unwrap();
+    let (url, body) = (format!("http://{}", listener.local_addr().unwrap()), vec![0; MAX_HTTP_BODY_BYTES]);
+    let (request, (sender, outcomes)) =
+        (OutboundRequest { method: "POST".into(), url, headers: Vec::new(), body: body.into() }, channel());
+    client.send_request(request, timeout, move |outcome| _ = sender.send(outcome));
+    let (mut stream, _) = listener.accept().unwrap();
+    stream.peek(&mut [0]).unwrap();
+    stream.write_all(response).unwrap();
+    (stream, outcomes)
+}
+
+/// Reads nothing, so that the client can send no more. Returns whether it resets the connection within the timeout.
+fn wait_for_reset(stream: &TcpStream) -> bool {
+    let deadline = Instant::now() + LONG_TIMEOUT / 3;
+    while stream.take_error().unwrap().is_none() {
+        if Instant::now() > deadline {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    true
+}
+
+const PARTIAL_RESPONSES: [&[u8]; 3] =
+    [b"", b"HTTP/1.1 100 Continue\r\n\r\n", b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\nshort"];
+
+#[test]
+fn a_timeout_resets_a_connection_whose_request_exceeds_the_send_buffer() {
+    let client = start_client(&["127.0.0.1"]);
+    for (stream, outcomes) in
+        PARTIAL_RESPONSES.map(|response| start_stalled_upload(&client, response, SHORT_TIMEOUT))
+    {
+        assert!(matches!(outcomes.recv().unwrap(), AttemptOutcome::Unanswered(_)));
+        assert!(wait_for_reset(&stream));
+    }
+}
+
+#[test]
+fn a_crash_resets_a_connection_with_a_partial_response() {
+    let client = start_client(&["127.0.0.1"]);
+    let uploads = PARTIAL_RESPONSES.map(|response| start_stalled_upload(&client, response, LONG_TIMEOUT));
+    // The origin cannot observe that the client has read the response. A close before that resets too.
+    std::thread::sleep(Duration::from_secs(1));
+    // As in a crash, the sockets close and no attempt ends.
+    drop(client);
+    assert!(uploads.iter().all(|(stream, _)| wait_for_reset(stream)));
+}
