@@ -6,7 +6,7 @@ use curlew_types::{Catalog, Name, TaskSchema};
 use crate::Version;
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value};
-use crate::pauses::{is_paused, is_paused_by_admin};
+use crate::pauses::{is_pause_retained, is_paused, is_paused_by_admin};
 use crate::store::{METADATA_TREE, RESTORE_TIME_KEY, ReadStore, Trees};
 
 const TABLE: BuiltinTable = BuiltinTable::ActionValues;
@@ -33,17 +33,21 @@ pub(crate) fn may_have_lost_attempt(version: &Version, due_ms: u64) -> bool {
 }
 
 /// Lists the actions that a deploy of `new` adds and must pause, because no admin has let the cluster send requests. That is
-/// each of them while an action has the pause of a restore or a recovery. A restored application without actions has no
-/// such pause, so there it is each that continues the occurrences of a task.
+/// each of them while an action has the pause of a restore or a recovery. A restored application without a running action
+/// may have no such pause, and there it is each that continues the occurrences of a task.
 pub(crate) fn list_actions_to_pause<'a>(
     store: &impl ReadStore,
     current: &Catalog,
     new: &'a Catalog,
 ) -> Vec<&'a Name> {
     let actions = Vec::from_iter(current.tasks().filter(|task| current.get_action(task.id).is_some()));
-    let has_restore_pause =
-        actions.iter().any(|task| is_paused(store, &task.name) && !is_paused_by_admin(store, &task.name));
-    let may_be_copy = actions.is_empty() && store.get(METADATA_TREE, RESTORE_TIME_KEY).is_some();
+    // `curlew resume` keeps a pause that an admin has set too, so only a running action shows that it was called.
+    let has_running_action = actions.iter().any(|task| !is_paused(store, &task.name));
+    let has_restore_pause = actions.iter().any(|TaskSchema { name, .. }| {
+        (is_paused(store, name) && !is_paused_by_admin(store, name))
+            || (is_pause_retained(store, name) && !has_running_action)
+    });
+    let may_be_copy = !has_running_action && store.get(METADATA_TREE, RESTORE_TIME_KEY).is_some();
     let needs_pause = |task: &&TaskSchema| match current.get_task_by_id(task.id) {
         Some(old) => (has_restore_pause || may_be_copy) && !is_paused(store, &old.name),
         None => has_restore_pause && !is_paused(store, &task.name),

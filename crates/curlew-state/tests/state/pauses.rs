@@ -36,3 +36,33 @@ fn a_restored_pause_changes_as_in_the_previous_release_until_the_upgrade_is_fina
         assert!(read_cause(Fixture::at_first_cluster_version(StateConfig::default()), change).is_empty());
     }
 }
+
+#[test]
+fn an_admins_pause_does_not_hide_a_restore_from_a_deploy() {
+    let pause_action = |fixture: &mut Fixture| {
+        let arguments = Payload::from_value(&json!({ "name": "expire" })).unwrap();
+        fixture.execute(|transaction| transaction.run_builtin("$pause", &arguments)).unwrap();
+        fixture.drain();
+    };
+    for (is_paused_first, is_restored) in [(true, true), (false, true), (true, false)] {
+        let (mut fixture, mut manifest) = (Fixture::new(), declare_action());
+        fixture.deploy(manifest.clone(), &[]).unwrap();
+        fixture.drain();
+        if is_paused_first {
+            pause_action(&mut fixture);
+        }
+        if is_restored {
+            fixture.state.pause_restored_actions();
+            fixture.overlay = Overlay::new(fixture.state.publish());
+        }
+        if !is_paused_first {
+            pause_action(&mut fixture);
+        }
+        let mut task = manifest["tasks"][0].clone();
+        task["name"] = json!("added");
+        manifest["tasks"].as_array_mut().unwrap().push(task);
+        manifest["integrations"].as_array_mut().unwrap().push(json!(["added", { "action": {} }]));
+        fixture.deploy(manifest, &[]).unwrap();
+        assert_eq!(fixture.drain().is_paused("added"), is_restored);
+    }
+}
