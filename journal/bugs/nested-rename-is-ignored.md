@@ -10,3 +10,7 @@ application that has a harmless one, as from a type that a table's field shares,
 exchange, and its data stays as it is. Implementing the rename would need rows to be rewritten.
 
 **Test.** `a_nested_renamed_from_that_would_move_data_is_refused`
+
+**What the fix broke.** An independent model tester of the fix removed a leftover nested `renamedFrom` in a deploy. The rollback of that deploy was refused,
+and advised `--allow-drop` of the table, although 0.4.0 ran it. A rollback now treats the earlier application's nested renames as applied, since none has moved
+data. The test has that case.

@@ -1,6 +1,6 @@
 //! Plans the return to an earlier application. Its source cannot name the renames that have followed it.
 
-use super::{Catalog, DeployError, DeployPlan, Manifest, Name, plan_deploy};
+use super::{Catalog, DeployError, DeployPlan, Manifest, Name, Type, plan_deploy};
 
 /// Like [`plan_deploy`], for the `manifest` that was deployed as `earlier`. Each table, field and task continues the
 /// data that it had then, whatever that data's name in `current`.
@@ -30,6 +30,12 @@ pub fn plan_rollback(
     // An exchange of two names equals its own reversal, which would otherwise count as applied.
     let mut current = current.clone();
     set_applied_renames(&Manifest::default(), &mut current);
+    for table in current.tables.values_mut() {
+        let earlier_columns = earlier.get_table_by_id(table.id).into_iter().flat_map(|old| &old.columns);
+        for (old, column) in earlier_columns.zip(&mut table.columns) {
+            copy_nested_renames(&old.value_type, &mut column.value_type);
+        }
+    }
     let mut plan = plan_deploy(&current, manifest, allow_drop)?;
     set_applied_renames(&original, &mut plan.catalog);
     Ok(plan)
@@ -50,5 +56,22 @@ fn set_applied_renames(source: &Manifest, target: &mut Catalog) {
     for task in target.tasks.values_mut() {
         let definition = source.tasks.iter().find(|definition| definition.name == task.name);
         task.renamed_from = definition.and_then(|definition| definition.renamed_from.clone());
+    }
+}
+
+/// Gives each nested field of `target` the `renamedFrom` that it has in `source`. None has moved data, so none is refused.
+fn copy_nested_renames(source: &Type, target: &mut Type) {
+    match (source.strip_modifiers().0, target) {
+        (_, Type::Nullable(inner) | Type::Default { inner, .. }) => copy_nested_renames(source, inner),
+        (Type::Array(source_element), Type::Array(element)) => copy_nested_renames(source_element, element),
+        (Type::Object(source_fields), Type::Object(fields)) => {
+            for field in fields {
+                if let Some(source_field) = source_fields.iter().find(|other| other.name == field.name) {
+                    field.renamed_from.clone_from(&source_field.renamed_from);
+                    copy_nested_renames(&source_field.value_type, &mut field.value_type);
+                }
+            }
+        }
+        _ => {}
     }
 }

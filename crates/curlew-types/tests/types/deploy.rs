@@ -88,7 +88,14 @@ fn a_nested_renamed_from_that_would_move_data_is_refused() {
 
     // These move no data: the former name is unused, or the deployed schema has the same declarations.
     deploy_table(&catalog, declare_stops(Some("latitude"), None), &[]);
-    deploy_table(&deploy_table(&Catalog::default(), exchanged.clone(), &[]), exchanged, &[]);
+    let earlier = deploy_table(&Catalog::default(), exchanged.clone(), &[]);
+    deploy_table(&earlier, exchanged.clone(), &[]);
+
+    // Neither does the rollback of a deploy that has removed them.
+    let current = deploy_table(&earlier, declare_stops(None, None), &[]);
+    let manifest = serde_json::from_value(json!({ "tables": [exchanged] })).unwrap();
+    let plan = curlew_types::plan_rollback(&current, &earlier, manifest, &[]).unwrap();
+    assert_eq!(get_only_table(&plan.catalog), get_only_table(&earlier));
 }
 
 #[test]
