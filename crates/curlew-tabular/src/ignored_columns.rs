@@ -6,9 +6,9 @@ use std::path::Path;
 use anyhow::bail;
 use curlew_types::TableSchema;
 
-use crate::Observations;
 use crate::cell::quote_cell;
-use crate::header::{find_columns, normalize_name};
+use crate::header::{Heading, find_columns, normalize_name};
+use crate::{Observations, RowDecoder};
 
 /// The columns that the files of one import have left out so far.
 #[derive(Default)]
@@ -23,10 +23,17 @@ impl<'a> IgnoredColumns<'a> {
         &mut self,
         path: &'a Path,
         table: &TableSchema,
+        decoder: &RowDecoder,
         observations: &Observations,
     ) -> anyhow::Result<()> {
         let mut added = Vec::new();
-        for heading in &observations.ignored_headings {
+        // A file without rows loses no value, but needs the flag for its surplus columns.
+        let surplus_headings =
+            decoder.header.iter().flat_map(|header| &header.headings).filter_map(|heading| match heading {
+                Heading::Ignored(text) if find_columns(table, text).is_empty() => Some(text),
+                _ => None,
+            });
+        for heading in observations.ignored_headings.iter().chain(surplus_headings) {
             let (name, is_field) = (normalize_name(heading), !find_columns(table, heading).is_empty());
             if let Some(&other_path) = self.paths.get(&(name.clone(), !is_field)) {
                 let (field_path, surplus_path) =

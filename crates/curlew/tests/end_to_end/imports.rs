@@ -345,6 +345,7 @@ fn a_column_that_one_file_ignores_is_not_dropped_from_another_table() {
     let jobs = ("jobs.csv", "id,zone\n41,1\n");
     for files in [
         [("drivers.csv", "ID,name\n1,ann\n"), jobs],
+        [("drivers.csv", "id,name\n"), jobs],
         [("drivers.jsonl", r#"{"id": 1, "name": "ann"}"#), ("jobs.jsonl", r#"{"id": 41}"#)],
     ] {
         assert_contains(

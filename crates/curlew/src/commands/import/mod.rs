@@ -91,9 +91,10 @@ async fn check_files(
             let print_file_notice =
                 |notice| bar.suspend(|| print_notice(format_args!("{}: {notice}", input.path.display())));
             source.describe_skipped_lines().into_iter().for_each(print_file_notice);
+            let decoder = source.get_decoder().clone();
             let observations = checker.check_file(file_index, source).await?;
             observations.list_notices().for_each(print_file_notice);
-            ignored_columns.add_file(&input.path, &input.schema, &observations)
+            ignored_columns.add_file(&input.path, &input.schema, &decoder, &observations)
         };
         match check_file.await {
             Err(error) if inputs.files.len() > 1 => {
