@@ -16,11 +16,11 @@ A node refused every epoch of its cluster that it had not retired, because it mi
 | n1 is recovered, and then n2 | A gap notice |
 | n2 is recovered, and then n1 | `unknown_epoch`, since n2 is a lost member |
 
-n2's files and the cursor were the same in both. So the cursor has to say when its recovery ran, and released clients carry nothing but the epoch's 64 bits.
+n2's files and the cursor were the same in both. So the cursor would have to say when its recovery ran, and released clients carry nothing but the epoch's 64 bits.
 
-## Fix
+## An attempt, which was undone
 
-The 40 random bits of a recovered epoch are now 30 bits of seconds and a suffix of 10 (`curlew-types/src/lineage.rs`). An epoch accepts the clients and gateways of earlier seconds as it
+The 40 random bits of a recovered epoch became 30 bits of seconds and a suffix of 10. An epoch accepted the clients and gateways of earlier seconds as it
 accepts those of a retired epoch. Seals are unchanged.
 
 | Problem | Answer |
@@ -29,7 +29,7 @@ accepts those of a retired epoch. Seals are unchanged.
 | A slow clock would put an epoch before its parent, whose lost members would then serve its clients. | The name is then a random one above every known cutoff, and has none. |
 | Two commands in one second must not draw one name. | The suffix holds the index of the node that runs the command, and one of 31 random values. |
 
-## Rejected
+### Rejected during that attempt
 
 | Option | Why not |
 |---|---|
@@ -38,21 +38,33 @@ accepts those of a retired epoch. Seals are unchanged.
 | A flag that names the epoch to retire | Whoever needs it has lost the nodes that knew the name. |
 | Check bits in place of the cutoff | They would come out of the suffix, and still mistake some random names. |
 
-## Cost
+## Why it was undone
 
-- If two separate recoveries both keep running, and their clocks differ by more than the time between them, the earlier one gives the later one's clients a gap notice and serves them. It refused them before.
-- Two commands that cannot see each other, in the same second, on nodes with the same index in different memberships, draw the same name once in 31.
-- About a tenth of the random names of 0.4.0 lie below today's cutoffs. That is wrong only if 0.4.0 runs a recovery after this release has run one.
+An independent model tester of the fix ran it on real processes. Each case repeated, passed without its trigger, and passed on a build from before the attempt.
+
+| Case | Result |
+|---|---|
+| n1 is recovered with a clock that is 10 minutes ahead. n2 is then recovered without it, and gives a job to one driver. n1 returns while n2 is down. | The gateway, and n1 with that driver's cursor, gave the job to a second driver. The gateway then refused n2, the right node, until its file was deleted. |
+| Right clocks. The attempt recovers a cluster, and 0.4.0 later recovers one of its members alone. | About one random name in 11 lies below the parent's cutoff. The lost members then served its clients, and gave a job to a second driver. |
+| Right clocks, and the very run that the attempt was for. | Both recoveries skip to the same serial keys. A client read its own order's key with its cursor, and got another owner's row in place of `unknown_epoch`. |
+
+Two commands in one second could also draw one name, once in 31. That was not run.
+
+Wrong clocks are in the fault model, and "a client that has seen a recovery never returns to a node that it left out" has no exception for them. The old bug is a refusal, which
+a backup and a restore end for all clients and gateways at once; that was run too. So the old bug was the lesser one. Epoch names are random again, and the simulator's checks of a client's floor
+have their earlier form. A cutoff that an unreleased build stored is a retired epoch that never existed, and does no harm.
+
+A margin between the two times only moves the limit of the clock's error. Waiting for the cluster version that excludes 0.4.0 removes the second case alone.
 
 ## What remains
 
-An epoch that is abandoned without a later recovery, because the original majority serves on. Those nodes equal lost members that run beside a recovery which is in use: in
-both runs they have heard nothing, and get the same cursor. `a_cursor_of_a_recovery_that_the_majority_outlived_gets_a_gap_notice` is expected to fail.
+The bug. With wrong clocks, the two runs of the first table give n2 the same files, messages and cursor, whatever the name holds, and need opposite answers. Evidence could come later, once every lost
+member has rejoined, or from an operator who names the epoch, which `unknown_epoch` prints. Neither was built.
 
-Both recoveries skip to the same block of serial keys, as they did before. The second has the files and messages of a first one. A skip that depends on the time
-[was rejected for restores](../cursors-across-recoveries.md#serial-keys), and was not tried here. `a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of` is expected to fail.
+| Expected to fail | Case |
+|---|---|
+| `a_cursor_of_an_abandoned_recovery_gets_a_gap_notice` | The one above |
+| `a_cursor_of_a_recovery_that_the_majority_outlived_gets_a_gap_notice` | The original majority serves on. Those nodes equal lost members that run beside a recovery which is in use. |
+| `a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of` | Both recoveries skip to the same block. The second has the files and messages of a first one. A skip that depends on the time was not tried here. |
 
-## Tests
-
-`end_to_end::a_cursor_of_an_abandoned_recovery_gets_a_gap_notice` covers a node, a gateway, and the refusal in the other direction. The tests of `lineage.rs` cover wrong clocks and
-simultaneous commands. The simulator's checks of a client's floor now allow a superseding epoch, unless the client's epoch has retired it.
+`end_to_end::no_client_or_gateway_moves_between_two_separate_recoveries` fails with the attempt.

@@ -90,3 +90,10 @@ exempts an epoch that every node has left, if the serving one holds all its reco
 
 With three voters no single node can know. It has the same disk whether the recovery is unused, or the other two have acknowledged writes without it. In the second case the lost members must
 stop at their first contact with it, and they get the same report in both. `majority_keeps_serving_when_a_node_of_an_unused_recovery_of_three_returns` is expected to fail.
+
+An independent model tester of the fix followed the advice to readmit the two nodes of an unused recovery. They rejoined and voted, but stayed unready, because their own gateways had stored the abandoned epoch.
+That refusal is right, so the advice now includes deleting the gateway's file and a restart. With a write, the majority sealed itself, the returning nodes did not serve, and `recover --from` continued the majority.
+
+That tester also returned one and two upgraded nodes to a majority that ran only 0.4.0. They sealed it, served their older state, and gave a job to a second driver, as 0.4.0's own nodes can. That release does not report
+that it was serving. Counting every such member with later entries as serving would seal a recovered node that restarts beside an ordinary lost member, so it was not built.
+`returning_recovery_does_not_replace_a_majority_that_runs_release_0_4_0` is expected to fail.

@@ -49,3 +49,14 @@ serve. A directory that this release has never served has no file. Expected to f
 
 **Tests.** `consensus::sole_voter_of_another_cluster_with_the_same_names_does_not_serve`, `directories_with_new_settings_serve_once_most_peers_or_a_recovery_confirm_them`, and
 `end_to_end::a_recovered_node_waits_for_its_peers_only_if_its_secret_and_its_addresses_have_changed`.
+
+## A recovery confirmed only one directory
+
+An independent model tester of the fix started two of five directories with new addresses and a new secret, and recovered them. The command succeeded, and neither node served: only the node with the newest
+log had counted the recovery as a confirmation, and the other waited for the three lost members. Release 0.4.0 served. A readmitted node waited in the same way.
+
+Every node that `recover` seals, or that `member readmit` admits, now counts as confirmed (`sealing::admit_to_epoch`). A node that restarts before it has first served waits again, and its status names the file.
+The test is `consensus::every_recovered_or_readmitted_directory_with_new_settings_serves_beside_lost_peers`.
+
+These all started on real processes, with one node and with three: new addresses, a new secret, both, and both on copied directories. So did a restore, and an upgrade from 0.4.0 with a way back, a change of both
+settings there, and a second upgrade.

@@ -49,3 +49,6 @@ A model reader had listed both as leads.
 | A node's gateway finds a damaged file. | The node must start, and so ran its gateway without a store. It then stored no later epoch. | It skips that file, and replaces it once it serves a recovered epoch. |
 
 A stale file of an abandoned recovery now stops every gateway of that cluster that shares the directory, until it is deleted. The tests are in `epoch_files.rs`.
+
+An independent model tester of the fix found that such a gateway did not write its own file if another's already held the epoch. It skips another's damaged file, so after that damage and a restart it gave a job
+to a second driver on the lost members. It now skips the write only for its own file. The test is `a_gateway_stores_an_epoch_that_only_the_file_of_another_address_holds`.

@@ -122,9 +122,7 @@ pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
     let last_seq = node.find_last_seq();
     let Node { context, group, .. } = node;
     let (logged, last) = (group.get_log_end_membership(), group.get_log().get_last());
-    // The operator has chosen this directory.
     context.peers.forget_foreign_reports();
-    context.config.has_foreign_settings = false;
     // The recovery commits the whole log. Its last configuration may have been acknowledged, although no node has
     // recorded that it committed. With logs missing, this node's removal is dropped, since it may be the only one left.
     let (newest, name) = (context.peers.get_newest(), &context.config.name);

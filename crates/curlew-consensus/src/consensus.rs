@@ -509,19 +509,15 @@ impl Consensus {
     /// Starts a new epoch from the newest log among the members that are not `lost`, or among those in the epoch of
     /// `from`. **Committed entries that only the others hold are lost.** It succeeds when the first entry is durable.
     /// Unless `skip_damaged`, it is refused while a member's damaged files hold entries that this log lacks.
-    /// The Unix time `wall_ms` orders the epoch among those of recoveries that it does not know.
     pub fn recover(
         &mut self,
         now: Duration,
-        wall_ms: u64,
         id: u64,
         lost: Vec<NodeName>,
         from: Option<NodeName>,
         skip_damaged: bool,
     ) {
-        let recovery =
-            Recovery::new(self.node.context.config.name.clone(), wall_ms, lost, from, skip_damaged);
-        self.start_operation(now, id, Request::Recover(Box::new(recovery)));
+        self.start_operation(now, id, Request::Recover(Box::new(Recovery::new(lost, from, skip_damaged))));
     }
 
     fn start_operation(&mut self, now: Duration, id: u64, request: Request) {
@@ -563,7 +559,7 @@ impl Consensus {
                 _ if to_boot_id != boot_id || !node.seal.is_current(node.context.now, observed_at) => return,
                 _ if node.applier.get_activity() != Activity::Applying => return,
                 Command::Initialize => return self.bootstrap.request_initialization(&mut node.context),
-                Command::Seal { epoch } => return sealing::set_successor(node, epoch),
+                Command::Seal { epoch } => return sealing::admit_to_epoch(node, epoch),
                 Command::StartEpoch(plan) => return start_recovered_epoch(node, plan),
                 Command::Readmit { request_id } => self
                     .rejoin

@@ -117,7 +117,7 @@ pub struct Membership {
     pub(crate) removed_names: BTreeSet<NodeName>,
     /// Where this history left each of its ancestors, oldest first.
     pub(crate) forks: Vec<Fork>,
-    /// Every epoch that the nodes of this epoch's recovery knew, ancestors included, and the cutoffs of [`Lineage`].
+    /// Every epoch that the nodes of this epoch's recovery knew, ancestors included.
     pub(crate) retired_epochs: BTreeSet<u64>,
     /// Those of them that were known to have formed. They stay final even if this epoch never forms.
     pub(crate) formed_histories: BTreeSet<History>,

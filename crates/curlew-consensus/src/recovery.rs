@@ -21,9 +21,6 @@ pub(crate) struct Recovery {
     lost_names: BTreeSet<NodeName>,
     source_name: Option<NodeName>,
     skips_damaged: bool,
-    /// The node that runs the command, and its Unix time when the command arrived.
-    own_name: NodeName,
-    wall_ms: u64,
     phase: Phase,
     report: RecoverReport,
 }
@@ -32,8 +29,7 @@ enum Phase {
     Probing,
     /// Holds the history of each kept member's log, and its successor, as the probe round found them.
     Sealing {
-        epoch: Epoch,
-        cutoff: Option<Epoch>,
+        cluster_id: u64,
         surveyed: BTreeMap<NodeName, (History, Option<u64>)>,
     },
     Starting {
@@ -153,13 +149,6 @@ impl<'a> ProbeRound<'a> {
             .collect()
     }
 
-    /// Returns the epochs that the members report, which are most of those that a recovery retires.
-    fn list_known_epochs(&self) -> Vec<Epoch> {
-        let seals = self.list_reports().into_iter().filter_map(|(_, report)| report.seal.as_ref());
-        let logged = self.memberships.values().flat_map(|membership| membership.list_epochs());
-        logged.chain(seals.flat_map(|seal| seal.known_epochs.iter().copied())).map(Epoch).collect()
-    }
-
     /// Returns the members that hold a log.
     fn list_logs(&self) -> Vec<(&'a NodeName, &'a Report)> {
         let mut reports = self.list_reports();
@@ -210,19 +199,11 @@ impl<'a> ProbeRound<'a> {
 }
 
 impl Recovery {
-    pub fn new(
-        own_name: NodeName,
-        wall_ms: u64,
-        lost_names: Vec<NodeName>,
-        source_name: Option<NodeName>,
-        skips_damaged: bool,
-    ) -> Self {
+    pub fn new(lost_names: Vec<NodeName>, source_name: Option<NodeName>, skips_damaged: bool) -> Self {
         Self {
             lost_names: lost_names.into_iter().collect(),
             source_name,
             skips_damaged,
-            own_name,
-            wall_ms,
             phase: Phase::Probing,
             report: RecoverReport::default(),
         }
@@ -234,18 +215,15 @@ impl Recovery {
     }
 
     /// Takes the next step. `round` holds only answers since the command began. `is_overdue` tells whether the
-    /// members have had enough time to answer. The random `id` orders concurrent commands, and is part of the new epoch's name.
+    /// members have had enough time to answer. The random `id` orders concurrent commands, and determines the new epoch.
     pub fn advance(&mut self, id: u64, round: &ProbeRound, is_overdue: bool) -> Result<Commands, AdminError> {
         if matches!(self.phase, Phase::Probing) && self.check_members(id, round, is_overdue)? {
             let surveyed = (round.list_reports().into_iter())
                 .map(|(name, report)| (name.clone(), (report.log_end.0, report.get_successor())));
-            let member_index = round.members.iter().position(|name| **name == self.own_name);
-            let known_epochs = round.list_known_epochs();
-            let (epoch, cutoff) =
-                Epoch::from_recovery_time(round.cluster_id, self.wall_ms, member_index, id, &known_epochs);
-            self.phase = Phase::Sealing { epoch, cutoff, surveyed: surveyed.collect() };
+            self.phase = Phase::Sealing { cluster_id: round.cluster_id, surveyed: surveyed.collect() };
         }
-        if let &Phase::Sealing { epoch: Epoch(epoch), cutoff, ref surveyed } = &self.phase {
+        if let Phase::Sealing { cluster_id, surveyed } = &self.phase {
+            let epoch = Epoch::from_random(*cluster_id, id).0;
             let (mut commands, mut is_complete) = (Vec::new(), true);
             for (name, (history, successor)) in surveyed {
                 match round.reports.get(name) {
@@ -275,11 +253,7 @@ impl Recovery {
             let interruption = || AdminError::RecoveryInterrupted(join_names(surveyed.keys()).into());
             self.report.promoted =
                 round.peers.get_newest().list_standby_replicas(|name| surveyed.contains_key(name));
-            // The seals may show a later recovery than the probes did. The next command sees it at once.
-            if Epoch(epoch).is_superseded_by(round.cluster_id, sealed.list_known_epochs().into_iter()) {
-                return Err(interruption());
-            }
-            self.phase = self.plan_epoch(&sealed, epoch, cutoff).map_err(|_| interruption())?;
+            self.phase = self.plan_epoch(&sealed, epoch).map_err(|_| interruption())?;
         }
         let Phase::Starting { chosen, plan } = &self.phase else {
             return Ok(Some(Vec::new()));
@@ -358,12 +332,7 @@ impl Recovery {
     }
 
     /// Chooses the bootstrap node among the members of `sealed`, whose logs are final.
-    fn plan_epoch(
-        &self,
-        sealed: &ProbeRound,
-        epoch: u64,
-        cutoff: Option<Epoch>,
-    ) -> Result<Phase, AdminError> {
+    fn plan_epoch(&self, sealed: &ProbeRound, epoch: u64) -> Result<Phase, AdminError> {
         sealed.check_readability()?;
         let chosen = sealed.choose_bootstrap_node(self.source_name.as_ref())?;
         let (kept, reports) = (&sealed.reports[chosen], sealed.reports.values());
@@ -386,7 +355,6 @@ impl Recovery {
                 .flat_map(|seal| &seal.known_epochs)
                 .copied()
                 .filter(|known| *known != epoch)
-                .chain(cutoff.map(|cutoff| cutoff.0))
                 .collect(),
             formed_histories,
             awaited_names: sealed.reports.keys().cloned().collect(),

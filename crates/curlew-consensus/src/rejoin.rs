@@ -198,7 +198,7 @@ fn advance_readmission(node: &mut Node, started_at: Duration) -> Result<Option<R
             if is_countable && count.is_none() { describe_history(node, target.get_epoch()) } else { None };
         report = ReadmitReport { kept_prefix, missing_record_count: count.filter(|_| is_countable), history };
     }
-    sealing::set_successor(node, target.history.epoch);
+    sealing::admit_to_epoch(node, target.history.epoch);
     node.learn_membership(&target);
     Ok(Some(report))
 }

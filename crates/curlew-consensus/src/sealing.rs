@@ -53,6 +53,12 @@ pub(crate) fn set_successor(node: &mut Node, epoch: u64) {
     });
 }
 
+/// Like [`set_successor`], for an operator's command. That also confirms the cluster of the data directory.
+pub(crate) fn admit_to_epoch(node: &mut Node, epoch: u64) {
+    node.context.config.has_foreign_settings = false;
+    set_successor(node, epoch);
+}
+
 fn replace_seal(node: &mut Node, seal: Option<Seal>) {
     if node.seal.replace_seal(node.context.now, seal) {
         let followed = node.context.peers.get_newest().history;

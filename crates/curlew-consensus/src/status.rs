@@ -162,7 +162,8 @@ fn explain_seal(node: &Node, seal: &Seal) -> String {
         Some(serving) if node.has_unused_epoch() && parent == Some(serving.history) => {
             format!(
                 "sealed, because its recovery has no write, and the members that it left out have served on with all its \
-                 data; empty its data directory and start it again, or run `curlew member readmit {name}`"
+                 data; empty its data directory and start it again, or run `curlew member readmit {name}`, delete \
+                 its node-gateway-*.json and restart it"
             )
         }
         Some(serving) if serving.members.contains_key(name) => reason,

@@ -31,6 +31,8 @@ pub fn find_user_state_directory() -> Option<PathBuf> {
 pub(crate) struct EpochFiles {
     writer: Arc<Mutex<EpochWriter>>,
     initial_lineages: Vec<Lineage>,
+    /// Those of them that this gateway's own files hold. Another gateway's file may be deleted or damaged.
+    own_lineages: Vec<Lineage>,
 }
 
 #[derive(Debug)]
@@ -62,7 +64,7 @@ impl EpochFiles {
         let prefix = format!("{common_prefix}{}-", listen.replace(|c: char| !c.is_ascii_alphanumeric(), "_"));
         let entries = fs::create_dir_all(directory).and_then(|()| fs::read_dir(directory)?.collect());
         let entries: Vec<fs::DirEntry> = entries.map_err(|reason| create_error(directory, reason))?;
-        let mut initial_lineages = Vec::new();
+        let (mut initial_lineages, mut own_lineages) = (Vec::new(), Vec::new());
         for entry in entries {
             let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
             if !name.starts_with(&common_prefix) || !name.ends_with(SUFFIX) {
@@ -71,6 +73,7 @@ impl EpochFiles {
             match fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Lineage>(&bytes)?)) {
                 Ok(lineage) => {
                     tracing::info!(file = %path.display(), "the gateway has served epoch {}, and uses no earlier one", lineage.epoch);
+                    own_lineages.extend(name.starts_with(&prefix).then(|| lineage.clone()));
                     initial_lineages.push(lineage);
                 }
                 Err(reason) if needs_own_files && name.starts_with(&prefix) => {
@@ -85,7 +88,7 @@ impl EpochFiles {
             reserves_space: false,
             pending_lineages: BTreeMap::new(),
         };
-        Ok(Self { writer: Arc::new(Mutex::new(writer)), initial_lineages })
+        Ok(Self { writer: Arc::new(Mutex::new(writer)), initial_lineages, own_lineages })
     }
 
     /// Like [`Self::open`], in systemd's state directory or else the user's. Returns `None` if there is no such directory.
@@ -170,7 +173,7 @@ impl EpochStore for EpochFiles {
     }
 
     fn store_lineage(&self, lineage: &Lineage) {
-        if self.initial_lineages.contains(lineage) {
+        if self.own_lineages.contains(lineage) {
             return;
         }
         let mut writer = self.writer.lock();
@@ -215,6 +218,17 @@ mod tests {
         fs::write(&path, "{").unwrap();
         assert!(open_files("[::]:7400").unwrap_err().to_string().contains(path.to_str().unwrap()));
         assert_eq!(open_files("0.0.0.0:443").unwrap().initial_lineages.len(), 1);
+    }
+
+    #[test]
+    fn a_gateway_stores_an_epoch_that_only_the_file_of_another_address_holds() {
+        let (directory, lineage) = (tempfile::tempdir().unwrap(), create_recovered_lineage(2));
+        let store_at = |listen| EpochFiles::open(directory.path(), listen).unwrap().store_lineage(&lineage);
+        store_at("other");
+        let other_path = fs::read_dir(directory.path()).unwrap().next().unwrap().unwrap().path();
+        store_at("gateway");
+        fs::write(other_path, "{").unwrap();
+        assert_eq!(read_lineage(directory.path()), Some(lineage));
     }
 
     #[test]

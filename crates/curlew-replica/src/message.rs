@@ -26,8 +26,7 @@ const MIN_REPORTED_CALL_TIME: Duration = Duration::from_millis(10);
 pub struct Now {
     /// The time since the process started.
     pub monotonic: Duration,
-    /// The machine's Unix time, which may be wrong. Only the router reads it, the log writer to end a segment, and the
-    /// driver to name a recovered epoch.
+    /// The machine's Unix time, which may be wrong. Only the router reads it, and the log writer to end a segment.
     pub wall_ms: u64,
 }
 

@@ -416,7 +416,7 @@ pub const BUGS: &[Bug] = &[
     },
     Bug {
         name: "serve-cursor-of-unretired-epoch",
-        edits: &[("curlew-types/src/lineage.rs", "if self.covers_epoch(epoch) ||", "if true ||")],
+        edits: &[("curlew-types/src/lineage.rs", "if self.contains_epoch(epoch) ||", "if true ||")],
     },
     Bug {
         name: "miss-write-during-watch-run",

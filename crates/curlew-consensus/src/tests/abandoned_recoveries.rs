@@ -203,6 +203,18 @@ fn majority_keeps_serving_when_a_node_of_an_unused_recovery_of_three_returns() {
     assert!(!has_stopped, "known issue: an abandoned recovery of three nodes stops the majority");
 }
 
+/// Such members do not report that they were serving, so they equal lost members that have returned with older writes.
+#[test]
+#[should_panic(expected = "known issue: an abandoned recovery replaces a majority on release 0.4.0")]
+fn returning_recovery_does_not_replace_a_majority_that_runs_release_0_4_0() {
+    let (mut cluster, [abandoned, majority @ ..]) = recover_beside_majority::<3>();
+    cluster.old_report_senders = majority.to_vec();
+    abandon_recovery(&mut cluster, abandoned, &majority);
+    cluster.restart(abandoned);
+    let has_served = cluster.run_until(seconds(10), |cluster| cluster.is_ready(abandoned));
+    assert!(!has_served, "known issue: an abandoned recovery replaces a majority on release 0.4.0");
+}
+
 /// No node can tell this from a recovery that is in use.
 #[test]
 #[should_panic(expected = "known issue: an abandoned recovery replaces a cluster that was down")]

@@ -89,6 +89,8 @@ pub struct Cluster {
     pub filter: Filter,
     /// The steps of admin operations to this node are held like those of [`Route::Hold`].
     pub held_command_target: Option<usize>,
+    /// The reports of these nodes lack `served_log_end`, as those of release 0.4.0 do.
+    pub old_report_senders: Vec<usize>,
     pub transfer_duration: Duration,
     held_messages: Vec<(usize, usize, Vec<u8>)>,
     link_busy_until: BTreeMap<(usize, usize, bool), Duration>,
@@ -143,6 +145,7 @@ impl Cluster {
             blocked_links: BTreeSet::new(),
             filter: Box::new(|_, _, _| Route::Deliver),
             held_command_target: None,
+            old_report_senders: Vec::new(),
             transfer_duration: milliseconds(50),
             held_messages: Vec::new(),
             link_busy_until: BTreeMap::new(),
@@ -631,7 +634,7 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().unwrap();
         match output {
-            Output::Send { to, message } => self.send(index, parse_name(&to), &message),
+            Output::Send { to, message } => self.send(index, parse_name(&to), message),
             Output::Write { id, batch } => {
                 process.wal.as_mut().unwrap().append(&batch);
                 process.unsynced_write = Some(id);
@@ -720,7 +723,12 @@ impl Cluster {
         }
     }
 
-    fn send(&mut self, from: usize, to: usize, message: &Message) {
+    fn send(&mut self, from: usize, to: usize, mut message: Message) {
+        if let Body::Report(report) = &mut message.body
+            && self.old_report_senders.contains(&from)
+        {
+            report.served_log_end = None;
+        }
         let group_message =
             if let Body::Group { message, .. } = &message.body { Some(message) } else { None };
         match group_message {
@@ -742,7 +750,7 @@ impl Cluster {
         if route == Route::Drop || is_lost {
             return;
         }
-        let bytes = postcard::to_stdvec(message).unwrap();
+        let bytes = postcard::to_stdvec(&message).unwrap();
         if route == Route::Hold {
             return self.held_messages.push((from, to, bytes));
         }

@@ -6,7 +6,7 @@ use curlew_types::Term;
 use super::administration::remove_member;
 use super::cluster::{Cluster, get_name, seconds};
 use super::disk_faults::{get_reason, wipe};
-use super::operator::recover_on;
+use super::operator::{readmit_member, recover_on, wait_until_sealed};
 use crate::AdminError;
 
 /// Returns a cluster of three nodes that was recovered on n0 alone.
@@ -130,6 +130,29 @@ fn directories_with_new_settings_serve_once_most_peers_or_a_recovery_confirm_the
             cluster.restart(1);
         }
         cluster.wait_until("n0 serves", |cluster| cluster.is_ready(0));
+        cluster.commit(1);
+    }
+}
+
+#[test]
+fn every_recovered_or_readmitted_directory_with_new_settings_serves_beside_lost_peers() {
+    for is_readmitted in [false, true] {
+        let mut cluster = Cluster::start(5, 1);
+        for index in 0..5 {
+            cluster.kill(index);
+            cluster.nodes[index].has_foreign_settings = true;
+        }
+        cluster.restart(0);
+        if is_readmitted {
+            recover_on(&mut cluster, 0);
+            cluster.restart(1);
+            wait_until_sealed(&mut cluster, &[1]);
+            readmit_member(&mut cluster, 0, 1).unwrap();
+        } else {
+            cluster.restart(1);
+            recover_on(&mut cluster, 0);
+        }
+        cluster.wait_until("n0 and n1 serve", |cluster| cluster.is_ready(0) && cluster.is_ready(1));
         cluster.commit(1);
     }
 }

@@ -186,8 +186,7 @@ fn concurrent_commands_start_one_epoch() {
         assert_eq!(results.iter().filter(|result| result.is_ok()).count(), 1, "{results:?}");
         cluster.wait_until_converged();
         let state = &cluster.get_process(behind).state;
-        // The first epoch, and the cutoff of one recovery.
-        assert_eq!((state.last_seq, state.applied.get_lineage().retired_epochs.len()), (last_seq, 2));
+        assert_eq!((state.last_seq, state.applied.get_lineage().retired_epochs.len()), (last_seq, 1));
     }
 }
 

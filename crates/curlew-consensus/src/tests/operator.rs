@@ -18,9 +18,8 @@ pub fn send_recovery(
     skip_damaged: bool,
 ) -> u64 {
     let lost = lost.iter().copied().map(get_name).collect();
-    let wall_ms = 1_800_000_000_000 + cluster.now.as_millis() as u64;
     cluster.start_admin(index, |consensus, now, id| {
-        consensus.recover(now, wall_ms, id, lost, from.map(get_name), skip_damaged)
+        consensus.recover(now, id, lost, from.map(get_name), skip_damaged)
     })
 }
 

@@ -239,13 +239,7 @@ impl Driver {
         }
     }
 
-    fn start_admin_operation(
-        &mut self,
-        now: Duration,
-        wall_ms: u64,
-        address: ReplyAddress,
-        operation: AdminOperation,
-    ) {
+    fn start_admin_operation(&mut self, now: Duration, address: ReplyAddress, operation: AdminOperation) {
         self.admin_request_count += 1;
         let id = self.admin_request_count;
         self.admin_requests.insert(id, address);
@@ -260,7 +254,7 @@ impl Driver {
             AdminOperation::RemoveMember(name) => self.consensus.remove_member(now, id, name),
             AdminOperation::ReadmitMember(name) => self.consensus.readmit_member(now, id, name),
             AdminOperation::Recover { lost, from, skip_damaged } => {
-                self.consensus.recover(now, wall_ms, id, lost, from, skip_damaged)
+                self.consensus.recover(now, id, lost, from, skip_damaged)
             }
         }
     }
@@ -400,7 +394,7 @@ impl StateMachine for Driver {
     type Input = DriverInput;
 
     fn handle_input(&mut self, now: Now, input: DriverInput, outbox: &mut Outbox) {
-        let (now, wall_ms, consensus) = (now.monotonic, now.wall_ms, &mut self.consensus);
+        let (now, consensus) = (now.monotonic, &mut self.consensus);
         match input {
             DriverInput::Peer(from, message) => consensus.handle_message(now, &from, message),
             DriverInput::PeerDisconnected(peer) => consensus.handle_peer_disconnected(now, &peer),
@@ -438,9 +432,7 @@ impl StateMachine for Driver {
             DriverInput::Admin(address, _, deadline) if now > deadline => {
                 outbox.refuse_admin(address, crate::router::create_late_command_error())
             }
-            DriverInput::Admin(address, operation, _) => {
-                self.start_admin_operation(now, wall_ms, address, operation)
-            }
+            DriverInput::Admin(address, operation, _) => self.start_admin_operation(now, address, operation),
             DriverInput::ClientsServed => consensus.record_clients(),
             DriverInput::BeginShutdown => {
                 self.is_shutting_down = true;

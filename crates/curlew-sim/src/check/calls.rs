@@ -125,7 +125,7 @@ impl Checker {
             let (history, seq) = (self.get_history(cursor.epoch), cursor.position.seq);
             let seen_epoch = self.calls.calls[call].seen_epoch.unwrap_or(cursor.epoch);
             assert!(
-                self.may_follow_epoch(cursor.epoch, seen_epoch),
+                self.includes_epoch(cursor.epoch, seen_epoch),
                 "call {call} ran at {cursor}, although its session had seen the unretired epoch {seen_epoch}"
             );
             let committed_seq = history.call_seqs.get(&call);

@@ -114,14 +114,6 @@ impl Checker {
             })
     }
 
-    /// Returns whether a client that has seen `other` may be served in `epoch`. The clocks order two separate recoveries,
-    /// and never put an epoch after one that has retired it.
-    pub fn may_follow_epoch(&self, epoch: Epoch, other: Epoch) -> bool {
-        self.includes_epoch(epoch, other)
-            || (!self.includes_epoch(other, epoch)
-                && self.epochs.get(&epoch).is_some_and(|record| record.lineage.covers_epoch(other)))
-    }
-
     /// Returns whether an epoch has formed that `epoch` has not retired.
     pub fn has_unretired_epoch(&self, epoch: Epoch) -> bool {
         self.list_unretired_epochs(epoch).next().is_some()
@@ -141,7 +133,7 @@ impl Checker {
     /// Checks that a client that has seen `floor` may get data at `cursor`.
     pub(super) fn check_floor(&self, floor: Cursor, cursor: Cursor) {
         assert!(
-            self.may_follow_epoch(cursor.epoch, floor.epoch),
+            self.includes_epoch(cursor.epoch, floor.epoch),
             "P2: a read at {cursor} follows {floor}, whose epoch it has not retired"
         );
         let is_behind = cursor.epoch == floor.epoch && cursor.position < floor.position;

@@ -62,7 +62,7 @@ impl Checker {
     /// Returns whether `reached` includes `floor`.
     pub fn includes_floor(&self, reached: ReadFloor, floor: ReadFloor) -> bool {
         let (Some(reached), Some(floor)) = (reached.0, floor.0) else { return floor.0.is_none() };
-        self.may_follow_epoch(reached.epoch, floor.epoch)
+        self.includes_epoch(reached.epoch, floor.epoch)
             && (reached.epoch != floor.epoch || reached.position >= floor.position)
     }
 }

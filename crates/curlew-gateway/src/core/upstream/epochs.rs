@@ -1,6 +1,6 @@
 //! Keeps a shard from going back to an epoch that a recovery has retired, or over to one that may lack its writes.
 //!
-//! A gateway never seals itself or a node. It follows an epoch that retires or supersedes its own, and uses no node of any other.
+//! A gateway never seals itself or a node. It follows an epoch that retires its own, and uses no node of any other.
 //! Each shard has its own links, so the first one that meets a new epoch tells the others.
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -41,9 +41,9 @@ pub(super) struct FollowedEpoch {
     shared_revision: u64,
 }
 
-/// Returns whether `next` is of the cluster of `current`, and neither is, has retired nor supersedes its epoch.
+/// Returns whether `next` is of the cluster of `current`, and neither is nor has retired its epoch.
 fn lacks_epoch(next: &Lineage, current: &Lineage) -> bool {
-    next.cluster_id == current.cluster_id && !next.covers_epoch(current.epoch)
+    next.cluster_id == current.cluster_id && !next.contains_epoch(current.epoch)
 }
 
 impl FollowedEpoch {
@@ -59,7 +59,7 @@ impl FollowedEpoch {
         }
         let newest = self.shared.lineage.lock().expect("no holder panics").clone()?;
         let is_successor =
-            |own: &Lineage| newest.cluster_id == own.cluster_id && newest.covers_epoch(own.epoch);
+            |own: &Lineage| newest.cluster_id == own.cluster_id && newest.contains_epoch(own.epoch);
         if self.lineage.as_ref().is_none_or(is_successor) { self.replace_lineage(newest) } else { None }
     }
 
