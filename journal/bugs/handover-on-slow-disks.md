@@ -25,6 +25,9 @@ Three optional fields. Beside 0.4.0, a handover takes the syncs that it did. If 
 When a leader fails instead of handing over, an election still takes three syncs, and nodes stop serving if that exceeds 1 s. No leader exists meanwhile whose commit index they could rely on.
 `followers_stay_ready_when_the_leader_dies_and_syncs_take_500_ms` is expected to fail.
 
+An independent model tester of the fix ran transfers on three and five real nodes, once beside a node of 0.4.0, with round trips of up to 900 ms and syncs of up to 400 ms. During them the leader or its successor
+was killed, paused or cut off, or all nodes lost their unsynced writes. No acknowledged write was lost, no read was stale, and no call that began over 1 s into a cut was answered.
+
 ## Tests
 
 `transfer_succeeds_and_nodes_stay_ready_when_syncs_take_500_ms`, now with 45 combinations of disks, `nodes_stay_ready_when_a_stopping_leader_hands_over_on_slow_disks`,

@@ -16,8 +16,12 @@ use crate::group::RaftGroup;
 use crate::message::{Body, Ping};
 
 const PING_INTERVAL: Duration = Duration::from_millis(40);
-/// How long pings continue after the log last grew. An idle cluster sends none.
+/// How long pings continue after the log last grew, or a padded ping was overdue.
 const PINGING_DURATION: Duration = Duration::from_secs(1);
+/// The interval of an idle voter's padded pings. A leader that no large call can reach is idle too.
+const IDLE_PING_INTERVAL: Duration = Duration::from_secs(1);
+/// The time past a path's distance after which an unanswered padded ping is overdue.
+const PADDED_PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pings from which a delay is estimated.
 const PING_WINDOW_LENGTH: usize = 16;
 /// One ping in this many is padded. A connection is ordered, so the loss of that ping delays all later ones.
@@ -36,6 +40,7 @@ pub(crate) struct Paths {
     round_count: u64,
     next_round_at: Duration,
     pinging_until: Duration,
+    next_idle_ping_at: Duration,
     /// The total length of this process's pauses, and until when the last one distorts the delays.
     pause_duration: Duration,
     distorted_until: Duration,
@@ -48,6 +53,8 @@ struct Path {
     probe_round_trips: VecDeque<Duration>,
     /// The time and the round trip of each ping, oldest first.
     pings: VecDeque<(Duration, Option<Duration>)>,
+    /// The time of the first padded ping since which no ping was answered.
+    unanswered_since: Option<Duration>,
     /// The [`Ping::queue_delay`] that the peer last sent. A node that gets little CPU time is slow only to its peers.
     reported_queue_delay: Duration,
     /// The recent loss delays of this node's connections to the peer, each with its expiry.
@@ -59,6 +66,11 @@ struct Path {
 impl Path {
     fn get_distance(&self) -> Duration {
         self.probe_round_trips.iter().copied().min().unwrap_or_default()
+    }
+
+    fn has_overdue_ping(&self, run_time: Duration) -> bool {
+        self.unanswered_since
+            .is_some_and(|since| run_time >= since + self.get_distance() + PADDED_PING_TIMEOUT)
     }
 
     fn get_own_loss_delay(&self, run_time: Duration) -> Duration {
@@ -144,9 +156,10 @@ impl Paths {
         if !ping.is_answer {
             let queue_delay = path.compute_queue_delay(context.run_time);
             let loss_delay = path.get_own_loss_delay(context.run_time);
-            context.send(from, Body::Ping(Ping { is_answer: true, queue_delay, loss_delay, ..ping }));
-        } else if let Some((sent_at, round_trip)) = path.pings.iter_mut().find(|(at, _)| *at == ping.sent_at)
-        {
+            return context.send(from, Body::Ping(Ping { is_answer: true, queue_delay, loss_delay, ..ping }));
+        }
+        path.unanswered_since.take_if(|since| *since <= ping.sent_at);
+        if let Some((sent_at, round_trip)) = path.pings.iter_mut().find(|(at, _)| *at == ping.sent_at) {
             round_trip.get_or_insert(context.run_time - *sent_at);
         }
     }
@@ -165,26 +178,40 @@ impl Paths {
         self.paths.retain(|name, _| context.peers.get_recent_reports().any(|(other, _)| other == name));
         let follows_entries = !self.observe_log(run_time, group);
 
-        let is_pinging = run_time < self.pinging_until && group.get_membership().is_voter(context.sender.id);
+        if self.paths.values().any(|path| path.has_overdue_ping(run_time)) {
+            self.pinging_until = run_time + PINGING_DURATION;
+        }
+        let is_pinging = run_time < self.pinging_until;
+        let is_round_due = is_pinging || run_time >= self.next_idle_ping_at;
+        if is_round_due {
+            self.next_idle_ping_at = run_time + IDLE_PING_INTERVAL;
+        }
+        let is_padded = follows_entries && (!is_pinging || self.round_count.is_multiple_of(PADDING_PERIOD));
+        let membership = group.get_membership();
         for (name, path) in &mut self.paths {
-            if !is_pinging || group.get_membership().get_voters().all(|(_, voter)| voter != name) {
+            let is_between_voters = membership.is_voter(context.sender.id)
+                && membership.get_voters().any(|(_, voter)| voter == name);
+            if is_pinging && is_between_voters {
+                if path.pings.len() == PING_WINDOW_LENGTH {
+                    path.pings.pop_front();
+                }
+                path.pings.push_back((run_time, None));
+            } else {
                 path.pings.clear();
                 (path.reported_queue_delay, path.reported_loss_delay) = (Duration::ZERO, Duration::ZERO);
+            }
+            path.unanswered_since = (path.unanswered_since.filter(|_| is_between_voters))
+                .or((is_between_voters && is_round_due && is_padded).then_some(run_time));
+            if !is_between_voters || !is_round_due {
                 continue;
             }
-            if path.pings.len() == PING_WINDOW_LENGTH {
-                path.pings.pop_front();
-            }
-            path.pings.push_back((run_time, None));
             let ping = Ping {
                 sent_at: run_time,
                 is_answer: false,
                 follows_entries,
                 queue_delay: path.compute_queue_delay(run_time),
                 loss_delay: path.get_own_loss_delay(run_time),
-                padding: create_probe_padding(
-                    follows_entries && self.round_count.is_multiple_of(PADDING_PERIOD),
-                ),
+                padding: create_probe_padding(is_padded),
             };
             context.send(name, Body::Ping(ping));
         }

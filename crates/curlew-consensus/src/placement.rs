@@ -10,6 +10,8 @@ use crate::message::{Estimate, Succession};
 
 /// The delay of a member that answers no probe.
 pub(crate) const UNREACHABLE_DELAY: Duration = Duration::from_secs(2);
+/// How much slower than a candidate a leader may be to keep a member in service. A path that answers no ping exceeds it.
+const MAX_DELAY_FOR_MEMBER: Duration = Duration::from_millis(200);
 /// How long another voter must be nearer to the clients, or have a higher priority, before it gets the leadership.
 const PREFERENCE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(3);
 /// How long a member must answer another voter and not the leader. A brief fault of a follower moves no leadership.
@@ -53,8 +55,10 @@ pub(crate) struct Placement {
     decay_starts_at: Duration,
     evidence: Evidence,
     preference_since: Option<Duration>,
-    /// Since when a candidate has reached more members than this leader.
+    /// Since when a candidate has reached more members than this leader, without being slower.
     unreachable_since: Option<Duration>,
+    /// Whether that candidate is slower than this leader.
+    connected_evidence: Evidence,
     /// When an operator last chose this leader.
     manual_choice_at: Option<Duration>,
 }
@@ -120,10 +124,14 @@ impl Placement {
         self.preference_since = preferred.map(|_| self.preference_since.unwrap_or(run_time));
         let is_confirmed =
             self.preference_since.is_some_and(|since| run_time >= since + PREFERENCE_CONFIRMATION_PERIOD);
-        let connected = find_better_connected(own, candidates);
+        // A slow successor would delay every call for the sake of one member.
+        let connected = find_better_connected(own, candidates).filter(|best| {
+            !self.connected_evidence.record_delays(run_time, best.estimate.quorum_delay, own.quorum_delay)
+        });
         self.unreachable_since = connected.map(|_| self.unreachable_since.unwrap_or(run_time));
         let connected = connected.filter(|_| {
             may_prefer
+                && self.connected_evidence.is_empty()
                 && self
                     .unreachable_since
                     .is_some_and(|since| run_time >= since + UNREACHABLE_CONFIRMATION_PERIOD)
@@ -145,10 +153,15 @@ impl Placement {
     }
 }
 
-/// Makes a member that the leader with the estimate `own` reaches the farthest from each candidate that does not.
+/// Makes a member that the leader with the estimate `own` reaches the farthest from each candidate that does not,
+/// unless the leader is far slower than that candidate.
 pub(crate) fn count_unreachable_members(own: Estimate, candidates: &mut [Candidate]) {
     for Candidate { estimate, .. } in candidates {
-        if own.reachable_mask.zip(estimate.reachable_mask).is_some_and(|(own, other)| own & !other != 0) {
+        let is_far_slower = is_clearly_slower(own.quorum_delay, estimate.quorum_delay)
+            && own.quorum_delay - estimate.quorum_delay > MAX_DELAY_FOR_MEMBER;
+        if !is_far_slower
+            && own.reachable_mask.zip(estimate.reachable_mask).is_some_and(|(own, other)| own & !other != 0)
+        {
             estimate.client_distance = UNREACHABLE_DELAY;
         }
     }

@@ -223,6 +223,87 @@ fn leadership_stays_if_no_voter_reaches_more_members() {
 }
 
 #[test]
+fn leadership_does_not_move_to_a_slow_voter_that_reaches_more_members() {
+    let faults = [
+        LinkFault::MaxMessageBytes(1400),
+        LinkFault::Delay(milliseconds(100)),
+        LinkFault::Delay(milliseconds(1200)),
+    ];
+    for (fault, has_load) in faults.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+        let (mut cluster, [leader, follower, slow]) = start_cluster();
+        let replica = cluster.add_ready_replica();
+        cluster.link_faults.extend([leader, follower].map(|to| ((slow, to), fault)));
+        cluster.run_for(seconds(10));
+        for voter in [leader, follower] {
+            cluster.blocked_links.extend([(voter, replica), (replica, voter)]);
+        }
+        let has_moved = |cluster: &Cluster| cluster.find_leader() != Some(leader);
+        match has_load {
+            true => assert!(!cluster.run_load_until(seconds(40), has_moved)),
+            false => assert!(!cluster.run_until(seconds(40), has_moved)),
+        }
+    }
+}
+
+#[test]
+fn leader_with_a_faulty_link_hands_over_although_it_alone_reaches_a_member() {
+    for fault in [LinkFault::MaxMessageBytes(1400), LinkFault::Delay(milliseconds(300))] {
+        let (mut cluster, [leader, first, second]) = start_cluster();
+        let replica = cluster.add_ready_replica();
+        for voter in [first, second] {
+            cluster.blocked_links.extend([(voter, replica), (replica, voter)]);
+        }
+        cluster.run_for(seconds(5));
+        cluster.link_faults.extend([first, second].map(|from| ((from, leader), fault)));
+        let has_moved = |cluster: &Cluster| cluster.find_leader().is_some_and(|new| new != leader);
+        assert!(cluster.run_load_until(seconds(5), has_moved));
+        assert!(!cluster.run_load_until(seconds(90), |cluster| cluster.find_leader() == Some(leader)));
+    }
+}
+
+#[test]
+fn brief_delays_do_not_postpone_the_handover_to_a_voter_that_reaches_more_members() {
+    let (mut cluster, [leader, follower, successor]) = start_cluster();
+    let replica = cluster.add_ready_replica();
+    for voter in [leader, follower] {
+        cluster.blocked_links.extend([(voter, replica), (replica, voter)]);
+    }
+    for _ in 0..7 {
+        cluster
+            .link_faults
+            .extend([leader, follower].map(|to| ((successor, to), LinkFault::Delay(milliseconds(30)))));
+        cluster.run_load_until(milliseconds(400), |_| false);
+        cluster.link_faults.clear();
+        cluster.run_load_until(milliseconds(2600), |_| false);
+    }
+    assert!(cluster.get_leader() == successor && cluster.is_ready(replica));
+}
+
+#[test]
+fn idle_leader_that_loses_large_incoming_packets_hands_over() {
+    let (mut cluster, [leader, first, second]) = start_cluster();
+    cluster.run_for(seconds(3));
+    cluster
+        .link_faults
+        .extend([first, second].map(|from| ((from, leader), LinkFault::MaxMessageBytes(1400))));
+    assert!(cluster.run_until(seconds(4), |cluster| cluster.find_leader().is_some_and(|new| new != leader)));
+    let successor = cluster.get_leader();
+    assert!(!cluster.run_until(seconds(120), |cluster| cluster.find_leader() != Some(successor)));
+}
+
+#[test]
+fn idle_leader_stays_while_a_follower_or_every_node_loses_large_packets() {
+    for is_every_node_faulty in [false, true] {
+        let (mut cluster, [leader, first, second]) = start_cluster();
+        cluster.run_for(seconds(3));
+        let links = [(leader, first), (second, first), (leader, second)];
+        let faults = links.map(|link| (link, LinkFault::MaxMessageBytes(1400)));
+        cluster.link_faults.extend(faults.into_iter().take(2 + usize::from(is_every_node_faulty)));
+        assert!(!cluster.run_until(seconds(60), |cluster| cluster.find_leader() != Some(leader)));
+    }
+}
+
+#[test]
 fn transfer_through_a_removed_node_is_refused_so_that_another_node_gets_it() {
     let (mut cluster, [leader, successor, _, removed]) = start_cluster::<4>();
     let result =

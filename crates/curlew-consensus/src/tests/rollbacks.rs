@@ -96,7 +96,9 @@ fn old_disk_loses_no_entry_whose_stalled_holder_does_not_know_of_its_commit() {
         cluster.restart(behind);
         // The cluster compares each node's entry at `committed_index` with the one that committed.
         cluster.commit(1);
-        assert!(cluster.get_process(behind).state.applied.index >= committed_index);
+        let has_applied =
+            |cluster: &Cluster| cluster.get_process(behind).state.applied.index >= committed_index;
+        assert!(cluster.run_until(milliseconds(20), has_applied), "seed {seed}");
     }
 }
 

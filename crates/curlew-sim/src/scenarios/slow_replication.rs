@@ -37,10 +37,14 @@ fn a_record_that_takes_over_five_seconds_to_reach_a_majority_commits_after_one_h
 fn a_zone_whose_entries_do_not_arrive_elsewhere_stops_leading_after_one_handover() {
     // The handover comes after 5 s, and the successor's timeout for the large record is 23 s.
     // The timeout for the small record can expire before the handover.
-    for (is_large, max_stall_ms, min_term_count) in [(true, 31_000, 2), (false, 12_000, 1)] {
+    // If both directions are blocked, the other nodes' pings show that, and the zone's second node need not lead.
+    for (is_large, is_two_way, max_stall_ms, min_term_count) in
+        [(true, false, 31_000, 2), (true, true, 12_000, 1), (false, true, 12_000, 1)]
+    {
         run_scenario::<5>(move |world, members| {
             let (zone, others) = members.split_at(2);
-            let routes = list_routes_between(zone, others);
+            let mut routes = list_routes_between(zone, others);
+            routes.retain(|(from, _)| is_two_way || zone.contains(from));
             world.network.set_replication_rate(&routes, Some(0.01));
             let term = world.get_node_status(zone[0]).term;
 

@@ -28,19 +28,6 @@ fn nodes_stay_ready_when_the_round_trip_rises_and_congestion_windows_are_small()
 }
 
 #[test]
-#[should_panic(expected = "known issue: an idle leader that no large call can reach keeps leading")]
-fn idle_leader_that_loses_large_incoming_packets_hands_over() {
-    let (mut cluster, [leader, first, second]) = start_cluster();
-    cluster.run_for(seconds(3));
-    cluster
-        .link_faults
-        .extend([first, second].map(|from| ((from, leader), LinkFault::MaxMessageBytes(1400))));
-    let has_moved =
-        cluster.run_until(seconds(20), |cluster| cluster.find_leader().is_some_and(|new| new != leader));
-    assert!(has_moved, "known issue: an idle leader that no large call can reach keeps leading");
-}
-
-#[test]
 #[should_panic(expected = "known issue: a failover on slow disks interrupts the service")]
 fn followers_stay_ready_when_the_leader_dies_and_syncs_take_500_ms() {
     let (mut cluster, [leader, follower, ..]) = start_cluster::<5>();
