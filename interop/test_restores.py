@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, Cluster, create_session, run_nodes, wait_until
-from known_issues import run_faulty_ledger, run_plain_ledger
+from known_issues import check_known_issue, mark_known_issue, run_faulty_ledger, run_plain_ledger
 from test_archive import create_cluster, follow_cluster, parse_items, parse_lines, stop_follower, wait_for_archive
 
 
@@ -97,8 +97,8 @@ def test_restores_of_a_table_with_few_remaining_keys_assign_different_ones(tmp_p
     assert abs(keys[0] - keys[1]) >= 2**32
 
 
-@pytest.mark.parametrize("used_key_count", [1, 4_000_000_000])
-def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path: Path, used_key_count: int) -> None:
+def restore_later_and_earlier_backup(tmp_path: Path, used_key_count: int) -> tuple[int, int, int]:
+    """Returns the source's last key, and the first key of each restore."""
     (tmp_path / "notes.jsonl").write_text(json.dumps({"id": used_key_count, "text": ""}))
     with run_plain_ledger(tmp_path) as ledger:
         ledger.cluster.run_command("backup", tmp_path / "monday")
@@ -106,7 +106,19 @@ def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path:
         ledger.cluster.run_command("backup", tmp_path / "tuesday")
         last_key = int(add_note(ledger.cluster))
     keys = [restore_and_add_note(tmp_path / f"from-{name}", tmp_path / name) for name in ("tuesday", "monday")]
-    assert last_key + 2**32 < int(keys[0]) < int(keys[1])
+    return last_key, int(keys[0]), int(keys[1])
+
+
+@pytest.mark.parametrize("used_key_count", [1, 4_000_000_000])
+def test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one(tmp_path: Path, used_key_count: int) -> None:
+    last_key, first_restore_key, second_restore_key = restore_later_and_earlier_backup(tmp_path, used_key_count)
+    assert last_key + 2**32 < first_restore_key < second_restore_key
+
+
+@mark_known_issue
+def test_a_restore_passes_the_keys_of_a_backup_from_a_later_block(tmp_path: Path) -> None:
+    _, first_restore_key, second_restore_key = restore_later_and_earlier_backup(tmp_path, 5_000_000_000)
+    check_known_issue(first_restore_key < second_restore_key, "the second restore starts below the first")
 
 
 @pytest.mark.parametrize("has_log", [True, False])

@@ -17,6 +17,6 @@ An independent model tester of the fix found two more ways for a request to end 
 | It showed as | Cause | Fix | Test |
 |---|---|---|---|
 | The leader was killed after `100 Continue`, and the origin had the request 8.5 s after the handler. | The first received byte still gave the socket its linger time, and a killed process takes nothing back. | The attempt sets the option when it gets the connection, and clears it only once it is answered. Reads and writes no longer change it. | `a_crash_resets_a_connection_with_a_partial_response` |
-| With a body larger than the send buffer, the origin resumed reading 3 s after the handler, and got all of it. Release 0.4.0 did the same. | The library writes the rest of a request before it closes the socket, and waits for the origin without a limit. | An unanswered attempt shuts the socket down, which fails that write. | `a_timeout_resets_a_connection_whose_request_exceeds_the_send_buffer` |
+| With a body larger than the send buffer, the origin resumed reading 3 s after the handler, and got nearly all of it. In some runs it got all, as it did from release 0.4.0. | The library writes the rest of a request before it closes the socket, and waits for the origin without a limit. | An unanswered attempt shuts the socket down, which fails that write. | `a_timeout_resets_a_connection_whose_request_exceeds_the_send_buffer` |
 
 An attempt changes its socket only while no later attempt has it. The tester also tried TLS, with interim and partial responses.

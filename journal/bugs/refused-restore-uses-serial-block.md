@@ -29,7 +29,8 @@ An independent model tester of the operator's tools restored Tuesday's backup an
 that were used between the backups cancelled the time between the restores: 3.5 minutes for each day at 5,000 inserts a second. The offset now counts from the
 start of the table's block, and is one block larger to pass that block's keys. Raising each counter to the offset was rejected, because a table with imported keys
 above it would get the same keys in every restore. Backups on two sides of a block's end, which is 2^32 keys, still differ by 35 minutes. The test is
-`test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one`.
+`test_a_restore_of_an_earlier_backup_passes_the_keys_of_a_later_one`. An independent model tester of the fix showed that remainder with an imported key, in
+`test_a_restore_passes_the_keys_of_a_backup_from_a_later_block`, which is expected to fail. Nothing in the earlier backup or its target tells of that key.
 
 ## Cost
 
