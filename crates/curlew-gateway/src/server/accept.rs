@@ -1,7 +1,7 @@
 //! Accepts connections, and serves each over HTTP until it closes or a shard takes it.
 
 use std::convert::Infallible;
-use std::future::{pending, poll_fn};
+use std::future::pending;
 use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -219,7 +219,8 @@ async fn serve_connection(
     let mut is_stopping = false;
     let handover = loop {
         tokio::select! {
-            _ = poll_fn(|context| connection.poll_without_shutdown(context)) => break None,
+            // After `graceful_shutdown`, `poll_without_shutdown` would end with a response still in hyper's buffer.
+            _ = &mut connection => break None,
             handover = handover_receiver.recv() => break handover,
             _ = wait_for_stop(&mut lifecycle), if !is_stopping => {
                 is_stopping = true;

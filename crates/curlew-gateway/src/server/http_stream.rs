@@ -133,7 +133,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> AsyncWrite for HttpStream<'_, Strea
         self.poll_with_timeout(context, AsyncWrite::poll_flush)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.poll_with_timeout(context, AsyncWrite::poll_shutdown)
+    /// hyper has flushed its buffer before this call. The owner of `inner` closes it.
+    fn poll_shutdown(self: Pin<&mut Self>, _context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{Shutdown, TcpStream};
+use std::thread;
 use std::time::Duration;
 
 use curlew_gateway::{GatewayConfig, Topology};
@@ -57,6 +58,23 @@ fn client_that_closes_its_sending_half_gets_its_response() {
     let stream = request_large_result(&gateway);
     stream.shutdown(Shutdown::Write).unwrap();
     assert_eq!(HttpResponse::read(stream).into_json().1["result"].as_str().map(str::len), Some(RESULT_BYTES));
+}
+
+#[test]
+fn a_drain_completes_a_response_that_its_client_is_reading() {
+    for connection in ["close", "keep-alive"] {
+        let mut gateway = start_gateway(|config| config.stall_timeout = Duration::from_secs(3600));
+        let (handle, mut stream) = (gateway.handle.take().unwrap(), gateway.connect());
+        let head = "POST /v1/call/emit HTTP/1.1\r\nHost: test\r\nIdempotency-Key: large\r\nContent-Length: 0";
+        write!(stream, "{head}\r\nConnection: {connection}\r\n\r\n").unwrap();
+        let response = HttpResponse::read(stream);
+        thread::scope(|scope| {
+            scope.spawn(|| handle.drain());
+            wait_until(|| TcpStream::connect(gateway.address).is_err());
+            let result_bytes = response.into_json().1["result"].as_str().map(str::len);
+            assert_eq!(result_bytes, Some(RESULT_BYTES), "Connection: {connection}");
+        });
+    }
 }
 
 #[test]
