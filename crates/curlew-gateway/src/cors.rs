@@ -77,11 +77,11 @@ pub(crate) fn check_origin(
     ))
 }
 
-/// Lets the page at `origin` read a response.
+/// Lets the page at `origin` read a response. An endpoint's own values of the two list headers stay.
 pub(crate) fn allow_origin(headers: &mut HeaderMap, origin: HeaderValue) {
     headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("Retry-After"));
-    headers.insert(header::VARY, HeaderValue::from_static("Origin"));
+    headers.append(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("Retry-After"));
+    headers.append(header::VARY, HeaderValue::from_static("Origin"));
 }
 
 /// Allows every header that the preflight `request` names, because an endpoint can read any.
@@ -105,6 +105,19 @@ pub(crate) fn create_preflight_response(origin: HeaderValue, request: &HeaderMap
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_response_keeps_its_own_vary_and_exposed_headers() {
+        let cases = [
+            (header::VARY, "x-api-key", "Origin"),
+            (header::ACCESS_CONTROL_EXPOSE_HEADERS, "x-total", "Retry-After"),
+        ];
+        for (name, own_value, added_value) in cases {
+            let mut headers = HeaderMap::from_iter([(name.clone(), HeaderValue::from_static(own_value))]);
+            allow_origin(&mut headers, HeaderValue::from_static("https://app.example"));
+            assert_eq!(Vec::from_iter(headers.get_all(name)), [own_value, added_value]);
+        }
+    }
 
     #[test]
     fn only_expressible_patterns_become_connect_sources() {
