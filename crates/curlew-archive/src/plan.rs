@@ -65,8 +65,18 @@ pub fn plan_restore(
             candidates.retain(|timeline| timeline.bases[0].time_ms == time_ms);
         }
     }
+    // A timeline passes the start of a later one only if its clock ran ahead. The later one may not reach the time yet.
+    if let (Some(Point::TimeMs(time_ms)), None, Some(last)) = (until, number, candidates.last()) {
+        let last_number = last.name.number;
+        candidates.extend(timelines.iter().filter(|timeline| {
+            timeline.name.number > last_number
+                && !timeline.bases.is_empty()
+                && timeline.start_time_ms.max(timeline.end.time_ms) < time_ms
+        }));
+    }
     // Two timelines that meet have the same record there.
     if let [earlier, later] = candidates[..]
+        && is_candidate(&later)
         && earlier.name.cluster_id == later.name.cluster_id
         && (earlier.end.seq, earlier.end.branch) == (later.bases[0].seq, later.bases[0].branch)
     {

@@ -225,6 +225,20 @@ async fn a_restored_timeline_covers_no_time_before_its_first_base_was_copied() {
     assert_eq!(fixture.plan_point(create_time_point(250), None).await, Ok((2, 25, vec![])));
 }
 
+#[tokio::test]
+async fn a_timeline_whose_clock_ran_ahead_covers_no_time_after_the_start_of_the_next() {
+    let fixture = create_one_timeline().await;
+    fixture.set_head(1, 40, 9000).await;
+    fixture.add_base(2, 25, 250, 1000).await;
+    fixture.set_head(2, 25, 1200).await;
+    for time_ms in [1000, 1200, 1201, 9000] {
+        fixture.assert_refused(create_time_point(time_ms), "choose one with --timeline").await;
+        assert_eq!(fixture.plan_point(create_time_point(time_ms), Some(1)).await, Ok((1, 30, vec![40])));
+    }
+    assert_eq!(fixture.plan_point(create_time_point(999), None).await, Ok((1, 30, vec![40])));
+    fixture.assert_refused(create_time_point(9001), "does not cover").await;
+}
+
 /// Checks `until_ms` in a timeline whose base has record 1 at time 10,000. Each of `logs` is the cluster time of the next
 /// record, and the time at which the store wrote its file.
 async fn check_time(logs: &[(u64, u64)], until_ms: u64) -> Result<(), String> {
