@@ -21,6 +21,11 @@ pub(super) fn list_breaking_changes(old: &Catalog, new: &Catalog) -> Vec<String>
             None => changes.push(format!("procedure {} no longer exists", procedure.name)),
         }
     }
+    for (_, endpoint) in old.list_endpoints() {
+        if !new.list_endpoints().any(|(_, new_endpoint)| new_endpoint.has_same_route(endpoint)) {
+            changes.push(format!("endpoint {} {} no longer exists", endpoint.method, endpoint.path));
+        }
+    }
     for room in old.rooms() {
         match new.rooms().find(|new_room| new_room.address_name == room.address_name) {
             Some(new_room) => compare_rooms(room, new_room, &mut changes),

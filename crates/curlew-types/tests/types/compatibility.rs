@@ -56,6 +56,20 @@ fn only_changes_that_an_old_client_can_notice_are_listed() {
 }
 
 #[test]
+fn an_endpoint_is_listed_if_its_route_no_longer_exists() {
+    let plan_endpoint = |current: &Catalog, name: &str, method: &str, path: &str| {
+        let integrations = json!([[name, { "endpoint": { "method": method, "path": path } }]]);
+        plan_manifest(current, json!({ "integrations": integrations }), &[]).unwrap()
+    };
+    let current = plan_endpoint(&Catalog::default(), "hook", "POST", "/orders/:id").catalog;
+    let expected = ["endpoint POST /orders/:id no longer exists"];
+    assert_eq!(plan_manifest(&current, json!({}), &[]).unwrap().breaking_changes, expected);
+    assert_eq!(plan_endpoint(&current, "hook", "PUT", "/orders/:id").breaking_changes, expected);
+    assert_eq!(plan_endpoint(&current, "hook", "POST", "/v2/orders/:id").breaking_changes, expected);
+    assert!(plan_endpoint(&current, "renamed", "POST", "/orders/:key").breaking_changes.is_empty());
+}
+
+#[test]
 fn another_primary_key_of_a_published_table_is_listed() {
     let current = plan_manifest(&Catalog::default(), create_manifest(), &[]).unwrap().catalog;
     let mut manifest = create_manifest();
