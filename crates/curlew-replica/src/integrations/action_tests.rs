@@ -4,7 +4,9 @@ use curlew_state::{
     BatchId, Overlay, ResponseBudget, ScheduleOptions, SizeLimit, State, StateConfig, Transaction, Version,
 };
 use curlew_types::http::HttpResponse;
-use curlew_types::internal_calls::{FINISH_ATTEMPT_PROCEDURE, FinishArguments, RequestArguments};
+use curlew_types::internal_calls::{
+    BuiltRequest, FINISH_ATTEMPT_PROCEDURE, FinishArguments, RequestArguments, encode_result,
+};
 use curlew_types::{ActionLimits, CallError, Payload, SystemCode, TaskId};
 
 use super::action_queue::ActionQueue;
@@ -226,4 +228,41 @@ fn a_new_leader_gets_no_credit_that_stored_responses_have_used() {
         stored_count += 1;
     }
     assert_eq!(stored_count, 4);
+}
+
+#[test]
+fn busy_actions_take_turns_if_the_size_limit_has_fewer_responses_than_actions() {
+    let names = ["a", "b", "c", "d", "e", "f"];
+    let declarations = names.map(|name| {
+        format!(r#"export const {name} = action({{ request: () => ({{ url: "http://localhost" }}) }});"#)
+    });
+    let source = format!(r#"import {{ action }} from "@curlew/server"; {}"#, declarations.concat());
+    let mut state = TestState::from_source(&source);
+    for name in names.repeat(5) {
+        let (action, options) =
+            (state.get_version().catalog().get_task(name).unwrap().id, ScheduleOptions::default());
+        state.commit_call(|transaction| {
+            transaction.schedule_task(action, &Payload::EMPTY_OBJECT.0, &options).unwrap()
+        });
+        state.queue_due_occurrence(START_MS);
+    }
+    let limit = SizeLimit { max_data_bytes: state.get_version().data_bytes(), ..SizeLimit::NONE };
+    state.commit_records(|overlay| overlay.commit_size_limit(START_MS, limit));
+    let (mut dispatcher, mut calls) = (ActionDispatcher::default(), CallQueue::new([0; 32]));
+    let (version, mut outbox, mut started_names) =
+        (state.get_version(), Outbox::new("n1".into()), Vec::new());
+    // No claim commits, so each occurrence returns to its queue, and every action stays busy.
+    for _ in 0..20 {
+        dispatcher.advance_attempts(Duration::ZERO, &version, &mut calls);
+        for (procedure, purpose) in calls.take_unsent_calls() {
+            let Purpose::Action(call) = purpose else { panic!("expected a call of an action") };
+            started_names
+                .extend(matches!(call, ActionCall::Step(_)).then(|| procedure.replace(".request", "")));
+            let reply = Ok((encode_result(&None::<BuiltRequest>), None));
+            dispatcher.handle_reply(Duration::ZERO, &version, call, reply, &mut outbox);
+        }
+    }
+    started_names.sort();
+    started_names.dedup();
+    assert_eq!(started_names, names);
 }

@@ -60,6 +60,8 @@ pub(super) struct ActionDispatcher {
     /// The slots of all `queues`.
     slot_count: usize,
     response_budget: ResponseBudget,
+    /// The last action that got a slot. Later ones select first, since the budget can have fewer slots than actions.
+    last_started: Option<TaskId>,
     /// When to make the call of each attempt that awaits no reply.
     due_steps: BTreeSet<(Duration, ClaimId)>,
     /// The claims of the calls that have failed. They may have committed, or may still commit.
@@ -99,7 +101,8 @@ impl ActionDispatcher {
             let find_next = |id: &TaskId| version.find_queued_action(TaskId(id.0 + 1));
             let mut actions = BTreeSet::from_iter(std::iter::successors(find_next(&TaskId(0)), find_next));
             actions.extend(self.queues.keys());
-            for action in actions.into_iter().filter(|action| !is_paused(version, *action)) {
+            let later = self.last_started.map(|id| actions.split_off(&TaskId(id.0 + 1))).unwrap_or_default();
+            for action in later.into_iter().chain(actions).filter(|action| !is_paused(version, *action)) {
                 self.start_attempts(version, action, response_count, calls);
             }
             self.queues.retain(|_, queue| !queue.is_idle());
@@ -236,6 +239,7 @@ impl ActionDispatcher {
             self.attempts.insert(claim, Attempt { action, slot, step: Step::Claim, holder: None });
         }
         if !claims.is_empty() {
+            self.last_started = Some(action);
             self.push_claims(claims, calls);
         }
     }
