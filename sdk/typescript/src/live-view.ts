@@ -79,6 +79,10 @@ export class LiveView {
   private currentSnapshot: LiveQuerySnapshot<unknown> = LOADING_SNAPSHOT;
   /** What `currentSnapshot.result` was computed from. */
   private inputs: { result: unknown; updates: OptimisticUpdate[] } = { result: undefined, updates: [] };
+  /** The watch's own state while its query throws. `state` then keeps the last result and its position. */
+  private failedState: WatchState | undefined;
+  /** The updates that `failedState` does not reflect. They are not shown, but the next result may lack them too. */
+  private hiddenUpdates: OptimisticUpdate[] = [];
 
   constructor(
     readonly queryName: string,
@@ -96,7 +100,7 @@ export class LiveView {
 
   /** The updates that the result does not reflect, or that the first result may not. */
   get unreflectedUpdates(): readonly OptimisticUpdate[] {
-    return this.inputs.updates;
+    return this.hiddenUpdates.length > 0 ? this.hiddenUpdates : this.inputs.updates;
   }
 
   /** Returns `undefined` before the first result. */
@@ -113,7 +117,7 @@ export class LiveView {
         error: undefined,
         isOptimistic: false,
       },
-      updates: this.unreflectedUpdates,
+      updates: this.inputs.updates,
     };
   }
 
@@ -148,6 +152,7 @@ export class LiveView {
 
   /** Any other result of `state` may be from a step that was held and dropped, so the view keeps its own. */
   setState(state: WatchState, groupPosition: LivePosition): void {
+    this.failedState = state.error !== undefined && state.phase !== "ended" ? state : undefined;
     this.state = hasCurrentResult(state, groupPosition)
       ? state
       : { ...this.state, phase: "ungrouped", error: state.error };
@@ -178,6 +183,7 @@ export class LiveView {
     const callKeys = mayHaveUpdates ? this.listCallKeys() : [];
     const updates = mayHaveUpdates ? context.updates.listUnreflectedUpdates(callKeys, this.position) : [];
     this.inputs = { result: state.result, updates };
+    this.hiddenUpdates = isLoadable ? [] : this.listHiddenUpdates(context);
 
     const hasSameResult = Object.is(inputs.result, state.result);
     const committedResult = state.result;
@@ -201,6 +207,13 @@ export class LiveView {
       }
     }
     return { result: reuseEqualParts(previous.result, result), committedResult, isOptimistic };
+  }
+
+  private listHiddenUpdates({ groupPosition, updates }: ViewContext): OptimisticUpdate[] {
+    const { failedState } = this;
+    if (failedState === undefined || !this.isTargetOf(updates)) return [];
+    const position = isInGroup(failedState, groupPosition) ? groupPosition : failedState.position;
+    return updates.listUnreflectedUpdates(this.listCallKeys(), position);
   }
 
   private listCallKeys(): string[] {

@@ -234,3 +234,29 @@ test("an update stays while its watch is refused as overloaded, also after the c
   harness.deliverResults(2, { names: ["mine"], [LAST_ID]: id });
   expect(listResults()).toEqual(["", "mine?", "mine"]);
 });
+
+test("a late result keeps the update of a mutation that committed while its query had failed", async () => {
+  const { harness, names, addName, listResults } = await watchNames();
+  harness.deliverUpdates(2, { names: { error: createErrorBody("procedure_failed") } });
+  const { id } = addName("mine");
+  harness.markBehind("names");
+  harness.deliverResults(5, { [LAST_ID]: id });
+  harness.commitMutation(id, 4);
+  await harness.advanceTime(300);
+  expect(names.getSnapshot()).toMatchObject({ status: "failed", result: [], isOptimistic: false });
+  harness.deliverResults(3, { names: ["a"] }, true);
+  harness.deliverResults(4, { names: ["a", "mine"] }, true);
+  expect(listResults()).toEqual(["", "a,mine?", "a,mine"]);
+});
+
+test("a failed query releases a committed update once its error is as new", async () => {
+  const { harness, addName } = await watchNames();
+  harness.deliverUpdates(2, { names: { error: createErrorBody("procedure_failed") } });
+  const { id } = addName("mine");
+  harness.deliverResults(3, { [LAST_ID]: id });
+  harness.commitMutation(id, 3);
+  await harness.advanceTime(300);
+  // No gateway sends a result from before the error. It shows whether the update is still stored.
+  harness.deliverResults(2, { names: ["a"] }, true);
+  expect(harness.watchQuery("names").getSnapshot().isOptimistic).toBe(false);
+});
