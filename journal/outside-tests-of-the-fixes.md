@@ -74,20 +74,6 @@ priority, and at most eight end-to-end tests run at once.
 
 Seeds 0 to 11,999 passed on 9cfdea8b. The planted bugs were checked only for still matching the source.
 
-## Leads that nobody has reproduced or refuted
+## Leads
 
-One node's fast clock was shown not to expire its log. These remain:
-
-- A retired log cursor sometimes gets `log_compacted` in place of `failed_precondition`. A quiet follower of `/v1/log?table=` may get no newer cursor.
-- A deploy did not wait, once, while the only upgraded node was down. A rollback was once refused as a repeated rename.
-- At a small, full size limit, four or more busy actions may starve the last one.
-- A gateway that restarts with another `--listen` forgets its stored epoch, and a node's gateway with a damaged epoch file stores none.
-- `recover` may wrongly refuse if a damaged log ends with an older empty entry.
-- A rolled-back voter that follows a paused, stale leader counts as confirmed. A loss would need five voters and two undetected rollbacks.
-- A leader that lost large incoming packets stalled writes for 27 s, once. `leader transfer` times out if its first URL is a removed node.
-- A time after the newest timeline's end may read an earlier timeline whose clock ran ahead.
-- A revoked listener may miss its last event while its room waits for a permit.
-- Retries of an `onOffline` that times out delayed other subjects' `onOffline` by 3 to 9 s.
-- Resubscribing just after a commit may briefly omit its optimistic update. TypeScript keeps a refused mutation's time of first send.
-- An endpoint answers 431 to a request with over 100 header fields.
-- The audit never sends `Curlew-Only-Attempt`, so it no longer checks `not_executed` for keyed HTTP calls.
+[The table of leads](leads.md) says what became of these testers' leads, and of the earlier ones.

@@ -2,7 +2,7 @@
 
 use curlew_script::CallContext;
 use curlew_state::{Batch, BatchId, Effect};
-use curlew_types::{ADMIN_ROLE, Payload};
+use curlew_types::{ADMIN_ROLE, ErrorOutcome, Payload};
 
 use crate::fixture::Fixture;
 use crate::{check_cases, check_result};
@@ -208,6 +208,18 @@ fn access_functions_only_read_and_only_true_allows() {
     check_result(fixture.call("sneaky", "{}"), "!procedure_failed: a query or an access function", "query");
     fixture.auth.roles = vec![ADMIN_ROLE.into()];
     check_result(fixture.call("guarded", r#"{"rule":"throws"}"#), r#""throws""#, "admin");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the error of an access function adds a record")]
+fn an_access_function_that_throws_refuses_its_call_without_a_record() {
+    let mut fixture = Fixture::from_source(
+        r#"export const denies = mutation({ access: () => false, handler() {} });
+           export const throws = mutation({ access: () => { throw new Error("no such user") }, handler() {} });"#,
+    );
+    let [denied, thrown] = ["denies", "throws"].map(|name| fixture.call(name, "{}").unwrap_err().outcome);
+    assert_eq!(denied, ErrorOutcome::NotExecuted);
+    assert_eq!(thrown, denied, "known issue: the error of an access function adds a record");
 }
 
 #[test]

@@ -60,4 +60,23 @@ describe("known issue", () => {
     expect(names).toContain("own");
     expectKnownIssue(() => expect(names).toEqual(["own"]));
   });
+
+  test("a restored mutation that has timed out cannot commit after the new client's own", async () => {
+    const storage = new TestStorage();
+    const first = await startAnn(storage);
+    settleCall(first.client.mutate("restored", {}, { timeoutMs: 500 }));
+    await closeClient(first);
+    const onRestoredMutation = vi.fn();
+    const second = await startAnn(storage, { onRestoredMutation });
+    const socket = await connectAnn(second);
+    await vi.advanceTimersByTimeAsync(200);
+    const [restored] = socket.takeFrames("mutate");
+    expect(restored?.name).toBe("restored");
+    settleCall(second.client.mutate("own"));
+    await vi.advanceTimersByTimeAsync(600);
+    expect(onRestoredMutation.mock.calls[0]?.[0].error.outcome).toBe("unknown");
+    // Nothing has been answered, so a frame of another session can overtake the restored mutation.
+    const overtaking = socket.takeFrames("mutate").filter(({ session }) => session !== restored?.session);
+    expectKnownIssue(() => expect(overtaking).toEqual([]));
+  });
 });
