@@ -24,3 +24,15 @@ before. A node of 0.4.0 ignores the directive, and runs a new bundle in strict m
 **Tests,** in `curlew-script`: `bundling::a_commonjs_module_without_use_strict_runs_in_sloppy_mode`,
 `a_script_without_exports_is_commonjs_unless_its_package_says_otherwise`, `a_sloppy_function_compiles_if_its_receiver_is_an_object` and
 `engine_patches::sloppy_directive`.
+
+## Tested by an independent model tester of the fix
+
+108 sloppy functions ran three times each in compiled code and in QuickJS. The engines agreed, no implicit global survived a call, and only the
+non-standard `caller` and `arguments` properties of a function differed from Node. 39 small applications, compared with 0.4.0, showed two regressions:
+
+| It showed as | Cause | Fix | Test in `bundling` |
+|---|---|---|---|
+| A `.js` file without imports or exports that declares `const exports` no longer deployed. | It became a function with that parameter. | It stays a module, as in Node. | `a_script_that_declares_exports_as_a_lexical_variable_is_a_module` |
+| After `typeof require === "function"`, `require(name)` threw "require is not defined". | Every direct call kept the name, but rolldown links only literals. | Any other call throws `MODULE_NOT_FOUND`, with the cause. | `require_is_a_function_in_a_commonjs_module` |
+
+0.4.0 skipped such a guarded call, so a module that does not catch its error now fails. That follows from `typeof require`, whose old value silently skipped linked modules.

@@ -49,7 +49,7 @@ pub(crate) fn build_bundle(
         aliases,
         embedded_prefix,
         receiver_pass: ReceiverPass::Unchanged,
-        adapts_commonjs: matches!(target, Target::Interpreter(_)),
+        targets_interpreter: matches!(target, Target::Interpreter(_)),
         has_namespace: Arc::default(),
     };
     let input = match target {

@@ -3,19 +3,23 @@
 use std::path::Path;
 
 use oxc::allocator::Allocator;
-use oxc::ast::ast::{CallExpression, IdentifierReference, ObjectProperty, Program, Statement};
+use oxc::ast::ast::{
+    Argument, CallExpression, Expression, IdentifierReference, ObjectProperty, Program, Statement,
+};
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
-use oxc::semantic::{Scoping, SemanticBuilder};
-use oxc::span::{SPAN, SourceType, Span};
+use oxc::semantic::{Scoping, SemanticBuilder, SymbolFlags};
+use oxc::span::{SPAN, SourceType};
 use oxc_resolver::{PackageType, ResolveOptions, Resolver};
+
+use crate::normalization::SpanSetter;
 
 /// rolldown drops a module's directives, so the module starts with this statement until [`restore_directives`].
 const SLOPPY_MARKER: &str = r#"("curlew sloppy mode");"#;
 /// The directive of `sloppy-directive.patch` in `curlew-quickjs`. It is as long as the marker, so no position moves.
 const SLOPPY_DIRECTIVE: &str = r#" "curlew sloppy mode" ;"#;
 
-/// The value of `require` wherever it is not called. rolldown links the calls, so this one finds no module.
+/// The value of `require` except in the calls that rolldown links. It finds no module.
 const REQUIRE_NAME: &str = "curlewRequire";
 const REQUIRE_DECLARATION: &str = r#"function curlewRequire(id) {
     const message = `Cannot find module '${id}': the bundler links only a direct call of require with a string literal`;
@@ -36,8 +40,13 @@ pub(crate) fn adapt_commonjs_module<'a>(allocator: &'a Allocator, program: &mut 
         return;
     }
     // rolldown parses a `.js` file as a module, in which a block's function is not visible outside that block.
-    program.source_type = program.source_type.with_commonjs(true);
+    let source_type = program.source_type;
+    program.source_type = source_type.with_commonjs(true);
     let scoping = SemanticBuilder::new().build(program).semantic.into_scoping();
+    if redeclares_wrapper_parameter(&scoping) {
+        program.source_type = source_type;
+        return;
+    }
     let mut renamer = RequireRenamer { scoping, has_renamed: false };
     renamer.visit_program(program);
 
@@ -46,7 +55,7 @@ pub(crate) fn adapt_commonjs_module<'a>(allocator: &'a Allocator, program: &mut 
     // rolldown gives a file its own function only if it mentions `module` or `exports`.
     let text = allocator.alloc_str(&format!("{marker} {declaration} () => module;"));
     let mut prologue = Parser::new(allocator, text, SourceType::cjs()).parse().program;
-    SpanRemover.visit_program(&mut prologue);
+    SpanSetter(SPAN).visit_program(&mut prologue);
     program.body.splice(0..0, prologue.body);
 }
 
@@ -60,6 +69,26 @@ fn is_declared_as_module(id: &str) -> bool {
     id.ends_with(".mjs") || !id.ends_with(".cjs") && find_package_type() == Some(PackageType::Module)
 }
 
+/// Returns whether the top level has a declaration such as `const exports`, for which Node runs a file as a module.
+fn redeclares_wrapper_parameter(scoping: &Scoping) -> bool {
+    scoping.iter_bindings_in(scoping.root_scope_id()).any(|id| {
+        matches!(scoping.symbol_name(id), "exports" | "module")
+            && scoping.symbol_flags(id).intersects(SymbolFlags::BlockScopedVariable | SymbolFlags::Class)
+    })
+}
+
+/// Returns whether rolldown links a `require` of `specifier`, or of one of its branches.
+fn is_linkable(specifier: &Expression<'_>) -> bool {
+    match specifier.without_parentheses() {
+        Expression::ConditionalExpression(choice) => {
+            is_linkable(&choice.consequent) || is_linkable(&choice.alternate)
+        }
+        specifier => {
+            specifier.is_no_substitution_template() || matches!(specifier, Expression::StringLiteral(_))
+        }
+    }
+}
+
 struct RequireRenamer {
     scoping: Scoping,
     has_renamed: bool,
@@ -67,7 +96,9 @@ struct RequireRenamer {
 
 impl<'a> VisitMut<'a> for RequireRenamer {
     fn visit_call_expression(&mut self, call: &mut CallExpression<'a>) {
-        if call.callee.is_specific_id("require") {
+        if call.callee.is_specific_id("require")
+            && call.arguments.first().and_then(Argument::as_expression).is_some_and(is_linkable)
+        {
             self.visit_arguments(&mut call.arguments);
         } else {
             walk_mut::walk_call_expression(self, call);
@@ -85,14 +116,5 @@ impl<'a> VisitMut<'a> for RequireRenamer {
         {
             (identifier.name, self.has_renamed) = (REQUIRE_NAME.into(), true);
         }
-    }
-}
-
-/// Keeps added statements out of the source map.
-struct SpanRemover;
-
-impl VisitMut<'_> for SpanRemover {
-    fn visit_span(&mut self, span: &mut Span) {
-        *span = SPAN;
     }
 }

@@ -3,6 +3,7 @@
 mod build;
 mod commonjs;
 mod conversions;
+mod intl_calls;
 mod lowering;
 mod namespace_objects;
 mod normalization;

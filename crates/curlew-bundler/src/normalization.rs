@@ -8,7 +8,7 @@ use oxc::ast::ast::{
 };
 use oxc::ast::builder::AstBuilder;
 use oxc::ast_visit::{VisitMut, walk_mut};
-use oxc::span::SPAN;
+use oxc::span::{SPAN, Span};
 
 /// Normalizes `program`, which is the value of a JSON module if `is_json`.
 pub(crate) fn normalize_program<'a>(allocator: &'a Allocator, program: &mut Program<'a>, is_json: bool) {
@@ -139,5 +139,14 @@ impl<'a> VisitMut<'a> for Normalizer<'a> {
             (property.computed, property.shorthand) = (true, false);
         }
         walk_mut::walk_object_property(self, property);
+    }
+}
+
+/// Gives added code one position in the source map, or none with [`SPAN`].
+pub(crate) struct SpanSetter(pub Span);
+
+impl VisitMut<'_> for SpanSetter {
+    fn visit_span(&mut self, span: &mut Span) {
+        *span = self.0;
     }
 }

@@ -16,6 +16,7 @@ use rolldown_common::RUNTIME_MODULE_KEY;
 use string_wizard::{Hires, SourceMapOptions};
 
 use crate::commonjs::adapt_commonjs_module;
+use crate::intl_calls::guard_intl_calls;
 use crate::lowering::lower_declarations;
 use crate::normalization::normalize_program;
 use crate::packages::load_adapted_package;
@@ -74,8 +75,8 @@ pub(crate) struct AliasPlugin {
     /// source map paths by relating each id to that directory.
     pub(crate) embedded_prefix: String,
     pub(crate) receiver_pass: ReceiverPass,
-    /// Whether the bundle runs in the interpreter. No browser runs a part of a module in sloppy mode.
-    pub(crate) adapts_commonjs: bool,
+    /// Whether the bundle runs in the interpreter. A browser has all of `Intl`, and no sloppy mode inside a module.
+    pub(crate) targets_interpreter: bool,
     /// Set when a module outside `@curlew/server` gives a name to a namespace.
     pub(crate) has_namespace: Arc<AtomicBool>,
 }
@@ -160,8 +161,11 @@ impl Plugin for AliasPlugin {
         let is_json = *args.module_type == ModuleType::Json;
         args.ast.program.with_mut(|fields| {
             normalize_program(fields.allocator, fields.program, is_json);
-            if self.adapts_commonjs && *args.module_type == ModuleType::Js && args.id != RUNTIME_MODULE_KEY {
-                adapt_commonjs_module(fields.allocator, fields.program, args.id);
+            if self.targets_interpreter && args.id != RUNTIME_MODULE_KEY {
+                guard_intl_calls(fields.allocator, fields.program);
+                if *args.module_type == ModuleType::Js {
+                    adapt_commonjs_module(fields.allocator, fields.program, args.id);
+                }
             }
             if !args.id.starts_with(&self.embedded_prefix) && declares_namespace(fields.program) {
                 self.has_namespace.store(true, Ordering::Relaxed);

@@ -128,6 +128,16 @@ fn a_script_without_exports_is_commonjs_unless_its_package_says_otherwise() {
 }
 
 #[test]
+fn a_script_that_declares_exports_as_a_lexical_variable_is_a_module() {
+    let index = "import './setup.js'; export const value = () => globalThis.result;";
+    for declaration in ["const exports = {};", "let { exports } = { exports: 1 };", "class exports {}"] {
+        let setup = format!("{declaration} globalThis.result = [!!exports, typeof this];");
+        let mut fixture = deploy_with_package("{}", &[("index.js", index), ("setup.js", &setup)]);
+        check_result(fixture.call("read", "{}"), r#"[true,"undefined"]"#, declaration);
+    }
+}
+
+#[test]
 fn a_sloppy_function_compiles_if_its_receiver_is_an_object() {
     let module = "exports.rate = 2; exports.scale = function (a) { return a * (this.rate ?? 1); };";
     for (call, expected, compiled_count) in [("fees.scale(3)", "6", 1), ("(0, fees.scale)(3)", "3", 0)] {
@@ -144,6 +154,11 @@ fn require_is_a_function_in_a_commonjs_module() {
         ("typeof require !== 'undefined' && require.main === module", "false"),
         ("typeof { require }.require", r#""function""#),
         ("((require) => typeof require)(1)", r#""number""#),
+        ("[require(`./limit.js`), require(exports.value ? './limit.js' : exports.path)]", "[7,7]"),
+        (
+            "{ try { require(exports.value.name + 'fs'); } catch (error) { return error.code; } }",
+            r#""MODULE_NOT_FOUND""#,
+        ),
         (
             "{ const load = require; try { load('fs'); } catch (error) { return error.code; } }",
             r#""MODULE_NOT_FOUND""#,

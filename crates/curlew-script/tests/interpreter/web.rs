@@ -112,6 +112,29 @@ fn random_values_follow_the_seed() {
 }
 
 #[test]
+fn a_call_of_a_missing_member_of_intl_names_it() {
+    check_cases(
+        "",
+        &[
+            (
+                "new Intl.NumberFormat('en-US').format(5)",
+                "!procedure_failed: TypeError: Intl.NumberFormat is not available, because there is no locale data",
+            ),
+            (
+                "Intl.Collator().compare('a', 'b')",
+                "!procedure_failed: TypeError: Intl.Collator is not available",
+            ),
+            (
+                "[typeof Intl.NumberFormat, 'Collator' in Intl, Intl.Collator?.() ?? 0]",
+                r#"["undefined",false,0]"#,
+            ),
+            ("(Intl.Locale = class { size = 2 }, new Intl.Locale().size)", "2"),
+            ("((Intl) => Intl.Locale())({ size: 3, Locale() { return this.size; } })", "3"),
+        ],
+    );
+}
+
+#[test]
 fn intl_formats_only_numeric_times_in_english() {
     check_cases(
         "const format = (options, locale = 'en-US') => Intl.DateTimeFormat(locale, options).format();",
