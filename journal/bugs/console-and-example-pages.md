@@ -20,6 +20,6 @@
 | An invalid call was `not_executed`, although a delayed copy could commit after a deploy. | The console claimed what it could not prove. It shows `invalid`, and the same call reuses the key, so it commits once. Showing `unknown` was rejected: each typing error would have needed a Dismiss. |
 | "Missed deliveries" omitted jobs that expired unassigned, and the board listed the ended jobs with the highest ids. | No row held either fact. A row for each zone now does. An index by time was rejected, because the benchmark shares the table `jobs`. The benchmark removes the summary's two writes, so its workload is unchanged. |
 | The list of assignments moved under the pointer, and stopped at 200 rows silently. | The hovered job keeps its index, or leaves a blank row. Freezing the whole list was rejected: a resting mouse would have hidden all new jobs. The list names the number that it omits. |
-| A reload hid an unconfirmed booking. | The client resent it, but the page had no copy to show. The tab's session storage has one until the outcome arrives. |
+| A reload hid an unconfirmed booking. | The client resent it, but the page had no copy to show. The browser's storage [has one](booking-stays-unconfirmed.md) until the outcome arrives. |
 
 **Tests.** `console-answers.test.ts`, `example-pages.test.ts` and `dashboard.test.ts` end with a test for each. Those of the last four rows, of Retry and of the tail were expected failures before their fixes.

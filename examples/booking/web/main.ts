@@ -27,15 +27,34 @@ const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", tim
 
 type BookingRequest = Pick<BookingsRow, "roomCode" | "startMs" | "endMs">;
 
-/** The client resends an unconfirmed booking by itself. This copy only lets the next page of this tab show it. */
-const UNCONFIRMED_KEY = `unconfirmed-booking:${subject}`;
-const unconfirmedBooking: BookingRequest | null = JSON.parse(
-  sessionStorage.getItem(UNCONFIRMED_KEY) ?? "null",
-);
-if (unconfirmedBooking !== null) {
-  const { roomCode, startMs, endMs } = unconfirmedBooking;
-  notice.textContent = `Your booking of ${roomCode} for ${formatInterval(startMs, endMs)} is not confirmed yet.`;
+/** The client resends an unconfirmed booking by itself, from any tab. A key with this prefix only lets the next page show it. */
+const UNCONFIRMED_PREFIX = `unconfirmed-booking:${encodeURIComponent(subject)}:`;
+
+function getUnconfirmedKey({ roomCode, startMs, endMs }: BookingRequest): string {
+  return UNCONFIRMED_PREFIX + JSON.stringify({ roomCode, startMs, endMs });
 }
+
+const unconfirmedBookings = Object.keys(localStorage)
+  .filter((key) => key.startsWith(UNCONFIRMED_PREFIX))
+  .map((key): BookingRequest => JSON.parse(key.slice(UNCONFIRMED_PREFIX.length)));
+
+function describeUnconfirmedBooking(request: BookingRequest): string {
+  const text = `booking of ${request.roomCode} for ${formatInterval(request.startMs, request.endMs)}`;
+  return localStorage.getItem(getUnconfirmedKey(request)) === null
+    ? `Another tab got the outcome of your ${text}.`
+    : `Your ${text} is not confirmed yet.`;
+}
+
+let unconfirmedText = "";
+
+/** Does not replace a later notice. */
+function showUnconfirmedBookings(): void {
+  if (notice.textContent === unconfirmedText)
+    notice.textContent = unconfirmedText = unconfirmedBookings.map(describeUnconfirmedBooking).join(" ");
+}
+
+showUnconfirmedBookings();
+addEventListener("storage", showUnconfirmedBookings);
 
 /** Only `curlew dev` has this endpoint. In production, your login service issues the token. */
 async function fetchConfig(): Promise<{ urls: string[]; token: string }> {
@@ -74,8 +93,8 @@ const client = new CurlewClient({
   // After a reload, the next page sends the unconfirmed mutations, and each still commits only once.
   persistence: {
     store: await openStore(),
-    onRestoredMutation({ name, result, error }) {
-      if (name === "bookRoom") sessionStorage.removeItem(UNCONFIRMED_KEY);
+    onRestoredMutation({ name, args, result, error }) {
+      if (name === "bookRoom") localStorage.removeItem(getUnconfirmedKey(args as BookingRequest));
       if (error) showFailure(error);
       else if (name === "bookRoom") showSuccess(describeBooking(result as BookingsRow));
       else showSuccess("Your change from before the reload was saved.");
@@ -232,7 +251,7 @@ monitor.watchList(meetingRooms, () => {
   const { status, result: rows } = meetingRooms.getSnapshot();
   if (status !== "live") return;
   const isFirstLoad = roomSelect.options.length === 0;
-  const selectedCode = isFirstLoad ? unconfirmedBooking?.roomCode : selection.roomCode;
+  const selectedCode = isFirstLoad ? unconfirmedBookings[0]?.roomCode : selection.roomCode;
   const options = rows.map(({ code, name, seats, hasScreen }) => {
     const label = `${code}: ${name} (${seats} seats${hasScreen ? ", screen" : ""})`;
     return new Option(label, code, false, code === selectedCode);
@@ -260,11 +279,14 @@ form.onsubmit = async (event) => {
     endMs: startMs + Number(fields.get("minutes")) * 60_000,
   };
   fieldset.disabled = true;
-  sessionStorage.setItem(UNCONFIRMED_KEY, JSON.stringify(request, ["roomCode", "startMs", "endMs"]));
+  const outcome = reportOutcome(client.mutate(bookRoom(request)), describeBooking(request));
+  // Only a saved mutation gets an outcome after a reload, which removes the key.
+  await Promise.allSettled([
+    client.saveState().then(() => localStorage.setItem(getUnconfirmedKey(request), "")),
+  ]);
   // The title is required, so the form cannot be sent again by accident once it is empty.
-  if (await reportOutcome(client.mutate(bookRoom(request)), describeBooking(request)))
-    (form.elements.namedItem("title") as HTMLInputElement).value = "";
-  sessionStorage.removeItem(UNCONFIRMED_KEY);
+  if (await outcome) (form.elements.namedItem("title") as HTMLInputElement).value = "";
+  localStorage.removeItem(getUnconfirmedKey(request));
   fieldset.disabled = false;
 };
 

@@ -63,29 +63,37 @@ export class JobList {
 
   private jobs: readonly Job[] = [];
 
+  /** The index of the row under the pointer, or -1. `:hover` misses a replaced row until the next frame. */
+  private hoveredIndex = -1;
+
   constructor(private readonly element: HTMLElement) {
-    element.onpointerleave = () => this.showJobs(this.jobs);
+    element.onpointerover = ({ target }) => {
+      this.hoveredIndex = Array.from(element.children).findIndex((item) => item.contains(target as Node));
+    };
+    element.onpointerleave = () => {
+      this.hoveredIndex = -1;
+      this.showJobs(this.jobs);
+    };
   }
 
   /** The job under the pointer keeps its index, so that a click opens it. Its row is blank once `jobs` lacks it. */
   showJobs(jobs: readonly Job[]): void {
     this.jobs = jobs;
     const entries = jobs.map((job): [Job, HTMLElement] => [job, this.items.get(job) ?? createJobItem(job)]);
-    const previousEntries = Array.from(this.items);
-    const hoveredIndex = previousEntries.findIndex(([, item]) => item.matches(":hover"));
-    const hoveredEntry = previousEntries[hoveredIndex];
+    const hoveredEntry = Array.from(this.items)[this.hoveredIndex];
     if (hoveredEntry !== undefined) {
       const [hoveredJob] = hoveredEntry;
       const index = jobs.findIndex(({ id }) => id === hoveredJob.id);
       const [entry] = index === -1 ? [] : entries.splice(index, 1);
       // The copy gives the job a new element if it returns.
-      entries.splice(hoveredIndex, 0, entry ?? [{ ...hoveredJob }, createBlankItem(hoveredEntry[1])]);
+      entries.splice(this.hoveredIndex, 0, entry ?? [{ ...hoveredJob }, createBlankItem(hoveredEntry[1])]);
     }
     const items = new Map(entries);
     for (const [job, item] of this.items) if (!items.has(job)) item.remove();
     let nextItem = this.element.firstElementChild;
     for (const item of items.values()) {
-      if (item === nextItem) nextItem = item.nextElementSibling;
+      // Moving the hovered row would cancel a click in progress, so the rows before it move instead.
+      if (item === nextItem || item === hoveredEntry?.[1]) nextItem = item.nextElementSibling;
       else this.element.insertBefore(item, nextItem);
     }
     this.items = items;

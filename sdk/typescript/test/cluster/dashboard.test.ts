@@ -480,6 +480,34 @@ test("the assignment under the pointer stays there", async () => {
     .toBe(String(JOB.id + 1));
 });
 
+test("a click on a later assignment opens its job, although rows arrive during it", async () => {
+  const { page, seedJob } = await openEmptyCity();
+  for (const idOffset of [0, 1, 2]) await seedJob(idOffset, "assigned");
+  await pollTexts(page, "#feed li").toHaveLength(3);
+  await page.locator(`#feed [data-job-id="${JOB.id + 1}"]`).hover();
+  await page.mouse.down();
+  for (const idOffset of [3, 4]) await seedJob(idOffset, "assigned");
+  await pollTexts(page, "#feed li").toHaveLength(5);
+  const jobIds = await page
+    .locator("#feed li")
+    .evaluateAll((items) => items.map((item) => Number(item.dataset.jobId)));
+  expect(jobIds).toEqual([4, 1, 3, 2, 0].map((idOffset) => JOB.id + idOffset));
+  const [popup] = await Promise.all([page.context().waitForEvent("page"), page.mouse.up()]);
+  await popup.waitForURL(`**/track?job=${JOB.id + 1}`);
+});
+
+test("the row under a resting pointer keeps its job while the demo runs", async () => {
+  const { page } = await openDashboard();
+  await waitForAssignments(page, 5);
+  const box = await page.locator("#feed").boundingBox();
+  await page.mouse.move((box?.x ?? 0) + 50, (box?.y ?? 0) + 130);
+  const getJobId = () => page.locator("#feed li:hover").getAttribute("data-job-id");
+  const jobId = await getJobId();
+  await waitForAssignments(page, 10);
+  // The row is blank once its job has left the board.
+  expect([jobId, null]).toContain(await getJobId());
+});
+
 test("no other job takes the position of one that leaves the board under the pointer", async () => {
   const { page, seedJob } = await openEmptyCity();
   await seedJob(0, "completed");

@@ -23,7 +23,7 @@ async function startPage(shell: Shell) {
     await page.goto(`${pageUrl}?user=${user}`);
     return page;
   };
-  return { dev, openPage, pageUrl };
+  return { browser, dev, openPage, pageUrl };
 }
 
 async function startBookingExample() {
@@ -303,6 +303,32 @@ test("a reload shows an unconfirmed booking and its meeting room until it commit
   isDropping = false;
   await page.reload();
   await pollTexts(page, "#notice").toEqual([expect.stringContaining("You booked B1")]);
+  await page.reload();
+  await expect.poll(() => page.locator("option").count(), WAIT_OPTIONS).toBe(4);
+  expect(await page.locator("#notice").innerText()).toBe("");
+});
+
+test("a booking whose outcome another tab received is no longer shown as unconfirmed", async () => {
+  const { browser, pageUrl } = await startBookingExample();
+  const context = await browser.newContext();
+  const [page, otherPage] = [await context.newPage(), await context.newPage()];
+  let droppedCount = 0;
+  await page.routeWebSocket(/\/v1\/ws$/, (socket) => {
+    const server = socket.connectToServer();
+    socket.onMessage((message) => (message.includes("bookRoom") ? droppedCount++ : server.send(message)));
+  });
+  await page.goto(`${pageUrl}?user=ann`);
+  await page.getByLabel("Meeting room").selectOption("B1");
+  await submitBooking(page, "Planning", "2099-01-01T09:00");
+  await expect.poll(() => droppedCount, WAIT_OPTIONS).toBeGreaterThan(0);
+  // The next page has no client until the other tab has adopted the mutation.
+  await page.route("**/config.json*", (route) => route.abort());
+  await page.reload({ waitUntil: "commit" });
+  await pollTexts(page, "#notice").toEqual([expect.stringContaining("is not confirmed yet")]);
+  await otherPage.goto(`${pageUrl}?user=ann`);
+  await pollTexts(otherPage, "#notice").toEqual([expect.stringContaining("You booked B1")]);
+  await pollTexts(page, "#notice").toEqual([expect.stringMatching(/^Another tab .* B1/)]);
+  await page.unrouteAll();
   await page.reload();
   await expect.poll(() => page.locator("option").count(), WAIT_OPTIONS).toBe(4);
   expect(await page.locator("#notice").innerText()).toBe("");
