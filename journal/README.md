@@ -191,11 +191,13 @@ Every developer, tester, reviewer and reader that an entry mentions is a languag
 - [Audit of the rewritten engine](rewritten-engine-audit.md)
 - [Audit of release 0.4.0](final-audit.md)
 - [Outside tests of 0.4.0 and of its fixes](outside-tests-of-the-fixes.md)
+- [Leads, and what became of each](leads.md)
 - [A review of the seams between crates](code-review.md)
 - [Second reading of the second design's unsafe code](second-reading.md)
 - [A second reading of the changed tests](changed-tests.md)
 - [A review of the tests that changed after 46df65c](review-of-the-sealed-recovery-tests.md)
 - [Where the documents promised too little, or disagreed](documented-promises.md)
+- [Conflicts between the pages of 0.4.0, and with the requirements](conflicts-between-pages.md)
 - [A new user's trial](new-user-trial.md)
 - [A trial of the manual, and its rewrite](manual-trial.md)
 

@@ -136,3 +136,13 @@ The same four commands ran with 5aa3838 and c6e60389. No run had a violation or 
 
 These pairs show no cost in latency, and up to 3% more CPU in `failover`. The busy host's runs of `transfer` and `hot-room` neither show nor rule out one. Not measured:
 gateways with a gateway credential, which now need a permit for each room, and actions.
+
+### The last fixes of 0.5.0
+
+Five nodes and two gateways went from 5aa3838 to 9f270011, back and forward again, and finalized, with no violation, failed call or gap. The longest write stall was 87 ms. It was one run:
+
+```sh
+curlew-bench rolling-restart --curlew-binary OLD --next-binary NEW --rows 50000 --tasks 5000 --connections 500 --calls-per-s 1000 --gateways 2 --duration-s 150
+```
+
+[The loss of a zone](bugs/zone-loss-does-not-settle.md#what-remains) still settles, but had more late deliveries.

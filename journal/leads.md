@@ -1,7 +1,7 @@
 # Leads, and what became of each
 
 A *lead* is a suspicion that a model tester or reader of release 0.4.0, or of its fixes, had no time to follow. This page has those that could be lost data or a wrong answer.
-The last table has the others that somebody tried. Leads about the compiler and imported files are not here. All verdicts are model-labelled.
+The last table has the others that somebody tried. All verdicts are model-labelled.
 
 A *run* used real processes, once unless a bug's file says otherwise, so it refutes only the case that it tried. *Fixed* means that the linked fix covers the lead. Most variants of a fixed bug
 had no run of their own. [Earlier leads about recovery and elections](bugs/leads-of-recovery-and-elections.md) have their own page.
@@ -113,6 +113,28 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A changed index, many writes or a timeout ends the search for a grant. | [Fixed](bugs/unknown-state-ended-grant-search.md). |
 | A resume, or the search for a withdrawal, evicts the current bundle. | [Fixed](bugs/resume-reloaded-top-level.md). |
 | A restricted gateway loses events during a checkpoint install, a login service's outage or an eviction of rooms. | Not tried. |
+
+## The compiler, and imported files
+
+| Lead | Verdict |
+|---|---|
+| A bigint in a JSON default; a rejected promise of the top level; duplicate keys of a JSON value | Reproduced and [fixed](bugs/inputs-changed-silently.md). |
+| CommonJS runs in strict mode, and hides a block's function | Reproduced and [fixed](bugs/commonjs-sloppy-mode.md). |
+| A Python set `{'a'}` gives `"'a'"` | Reproduced and [fixed](bugs/import-reads-python-set-as-array.md). |
+| luxon's `toHuman` | It now throws an error that names the missing locale data. |
+| luxon's locale weeks start on Monday | Not run. It is luxon's fallback without `Intl.Locale`, and changing it would move the weeks that applications have stored. The guide names the setting. |
+| A JSON file loses `__proto__`; `this.x` through a default import | [Fixed earlier](bugs/bundler-optimizations.md), by the journal and the differential test. |
+| The other places of the compiler's and the imports' finds | Not run again. The journal entries of those finds name them as fixed, except that a time range ending by 12:00 in the form `T08:00-12:00` is read as ISO 8601 says. |
+| Real packages against the bundler's optimizations | 44 groups of uses of about 50 packages gave no wrong value against Node. |
+| `new Date("4/32/2031")` and `new Date("2031-1-45")` | Reproduced on 0.4.0, and [already fixed](bugs/date-with-second-year.md). |
+| `new Date("2031-04-05 10:00+02:00")` is invalid | Reproduced, also with `Z`. The standard leaves that format to the engine, and no wrong time results. It works with seconds. |
+| Standard decorators and `accessor`; dayjs's `duration` plugin; lodash/fp; the Temporal polyfill | Reproduced. Each fails the deploy, and the last three for reading the time at the top level, as documented. dayjs's `timezone` plugin was not run alone. |
+| An unquoted CR at the end of a row's last cell is dropped | Reproduced. The bytes are those of a file with mixed line ends, which must import. The reference now says that such a cell needs quotes. A CR inside a cell is refused. |
+| pandas' `QUOTE_NONNUMERIC` turns a null string into `""` | Reproduced. The file has `""` for both, and a quoted cell is documented as never null. |
+| `--ignore-column` drops that column of every table of the command | Reproduced, and [refused](bugs/ignore-column-drops-another-tables-field.md) where that name is a surplus column of one file and a field of another. |
+| A JSON integer for a `bigint` is refused | Reproduced, and documented. |
+| `INTO OUTFILE` with CRLF and an LF in a text is refused | Refuted with the LF escaped. Unescaped, it was not run, and is a refusal. |
+| LibreOffice, R, imports during faults, endpoints and actions against the compiler | Not tried. |
 
 ## Unexplained runs
 

@@ -62,13 +62,39 @@ assertion in `saved-subject.test.ts` was judged stricter than the old one.
 | Clients, imports and the bundler | 5 | `loadMore()` froze optimistic updates. A live query took an older result. `--ignore-column=_id` dropped `id`. |
 | Consensus and TLS | 2 | None. Both were errors of the manual. |
 
-These testers fixed 22 of their 26 finds themselves, and read most of the changed tests. **No tester has tried those repairs,** or the bounds on small buffers and the
-retries of the epoch file. A further reader checked the remaining changed tests, and found five weaker. Three were repaired: the Kotlin driver's count, which had read with a
+These testers fixed 22 of their 26 finds themselves, and read most of the changed tests. The next testers tried most of those repairs. A further reader checked the remaining changed tests, and found five weaker. Three were repaired: the Kotlin driver's count, which had read with a
 cursor and now reads without one, and two lost cases, of a sealed node's deleted segments and a gateway's deleted directory. The test of damaged schemas
-compares only two columns, and the TypeScript unit tests' timeout rose from 5 to 60 s.
+compared only two columns [for a time](bugs/weakened-checks.md), and the TypeScript unit tests' timeout rose from 5 to 60 s.
 
 Tests of real processes failed when the host took half of the machine's CPU time. The simulator's tests, each with a thread for each core, now run at a lower
 priority, and at most eight end-to-end tests run at once.
+
+## Three testers of b394a129
+
+| Part | Covered | Finds |
+|---|---|--:|
+| The core | Three runs with 147,762 writes and 36 lossy recoveries and restores, and three with 377,594 records and about 130 faults against a model | 6 |
+| Clients and connectors | About 42,000 commits against an exact checker of rooms, 77 bundled programs and 30 packages | 4 |
+| The operator's tools | 63 restores of random records from histories of both releases, 559 random imports and 68 random recoveries | 5 |
+
+No record lost a confirmed write, and the three wrong `not_executed` answers again came from a gateway of 0.4.0. Five finds came from earlier fixes: a driver who stayed online for good,
+lost events behind a gateway credential, resumes that reloaded the top level, a restored pause that 0.4.0 applied differently, and serial keys that two restores shared.
+A copied data directory that takes over an archive stays open, and so does a recovery's `resume` before an upgrade is finalized. The others are fixed, some with a listed remainder.
+
+## Seven testers of the last fixes
+
+| Fixes | Finds | Regressions among them |
+|---|--:|---|
+| Slow calls and deploys | 3 | A waiting deploy cancelled a skip of serial keys. A trial run made a task of 12 ms miss occurrences. |
+| The gateway | 3 | A token that arrived during an upload restarted it. |
+| Recoveries | 7 | Ordering recoveries by their clocks gave one job to two drivers, so [that fix was undone](bugs/abandoned-epoch-gives-no-gap.md). A recovery with a new secret and new addresses never served. |
+| Elections | 3 | A handover chose a voter that lost large packets. |
+| Actions, restores and imports | 4 | A rollback to a leftover nested `renamedFrom` was refused. |
+| The bundler and the pages | 4 | Two kinds of CommonJS modules failed. The booking page kept an old notice. |
+| Room access and clients | ROOMS |
+
+These testers repaired most of their finds themselves. **No tester has tried those repairs,** or the six fixes that came from [the leads](leads.md).
+Nobody has tried the retries of the epoch file, or the chart's check of an upgrade, apart from their authors.
 
 ## The simulator
 

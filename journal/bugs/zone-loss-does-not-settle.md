@@ -48,6 +48,10 @@ The generator's host has the ports 1024 to 65535. Its traffic is unchanged.
 The three settled runs had no violation, and 10, 8 and 0 failed calls. The write p99 was 4.9 to 8.0 s, and 4 to 19% of the other zones' deliveries were late,
 so the target of half a late second is missed. The generator and the gateways share the machine's cores during those handshakes.
 
+Three more runs at 9f270011, after the queue stopped skipping clients that still wait, also settled with no violation. They had 80, 27 and 16 failed calls, a write p99 of 14.6, 9.6
+and 9.7 s, and 55, 30 and 25% late deliveries. That is worse. The host withheld 748, 253 and 73 s of CPU from them, and the figures fall in that order, so they do not show how much of it
+that change costs.
+
 ## Tests
 
 `server::tls::tests` and `a_handshake_is_not_evicted_for_its_time_in_a_queue` in `curlew-gateway`. All five fail with the queue removed. The port range has no
