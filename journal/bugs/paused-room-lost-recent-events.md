@@ -24,3 +24,6 @@ that passes a bound still ends in a gap notice, as a stream that passes its wind
 **A changed test.** The fix's one message to the applier changed the simulator's schedules, and a seed of `the_cluster_serves_a_light_load_again_after_an_overload` then had 458
 pending calls where it required over 500. That count was taken 5 s after the other procedure's call, by when clients may have spent their retry budgets. It was too low in 1 of 150 seeds
 with the message, and in 4 of 300 without it. The test now requires that count in the 500 ms step in which the call succeeds. Its workload, seeds and other checks are unchanged.
+
+An independent model tester of the fix found that check too loose, and [replaced it](weakened-checks.md#checks-that-had-been-narrowed). On three nodes, bursts of up to 40 MB kept a history of 64 MiB within 80 MiB, the
+listener got every event, and `verify` agreed.

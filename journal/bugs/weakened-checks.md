@@ -105,7 +105,7 @@ Seeds 36479, 42550, 64049, 68580 and 87206 were not replayed. For 68580, by read
 | A watch's `procedure_failed` | **Strict.** A node must have crashed in that query with that key. The check only counted. |
 | A seal after a restart | **Strict.** Any leader of a retired epoch had excused it, at any time. The node must now not have voted since its start, and a node must have served a retired epoch since then, with an entry that it lacks. Planted: `seal-beside-stopped-rival`, seed 108. |
 | `the_founder_waits_for_the_members_…` | **Stricter.** No record may commit while the late member is silent, although a call waits, and all three vote at the first commit. |
-| The overload scenario's backlog | **Restored.** Over 500 calls must be pending after the other procedure's call, as at first. The ten seeds have 580 to 981. |
+| The overload scenario's backlog | **Replaced.** Requiring over 500 pending calls 5 s after the other procedure's call was wrong, since clients may spend their retry budgets by then: one seed has 458. Counting when that call succeeds was too loose, as an independent model tester of the fix found. It accepted clients that give up early, and gave the recovery up to 5 s more. Now the call must succeed while over 500 are pending, the recovery's 40 s count from the last such backlog, and no client may fail a call until the gateways have named over 5 s of backoffs. 300 seeds pass. |
 | The test of damaged schemas | **Strict.** It compares whole records, apart from the stored form of the table's id and the key. |
 | A fast reader's second wait | **Restored** to a backlog of 12 queues. The client now measures its waits on tokio's clock, which the test pauses. |
 | P5's 2 s on real processes | **Stricter.** Most isolations must be within it, in place of one of ten. Each cannot be, on a machine that may stop a process for longer. The simulator bounds every one. |

@@ -49,6 +49,11 @@ pub(crate) struct Session {
     pub loss_count: usize,
     /// The attempts that passed the rate limit, and were then refused as `overloaded`.
     pub shed_call_count: u32,
+    /// The total length of the backoffs that gateways have named, and the end of the last. Overlaps count once.
+    backoff_duration: Duration,
+    backoff_end: Duration,
+    /// The `backoff_duration` at the first mutation that failed as `overloaded`.
+    pub backoff_duration_at_failure: Option<Duration>,
     /// The mutations whose last attempt has no reply.
     pub unanswered_ids: BTreeSet<RequestId>,
     endpoints: Vec<HostId>,
@@ -63,6 +68,14 @@ pub(crate) struct Session {
 impl Session {
     pub(super) fn is_standby(&self, socket: SocketAddress) -> bool {
         self.standby_socket.is_some_and(|standby| standby.id == socket.id)
+    }
+
+    fn record_backoff(&mut self, now: Duration, error_data: Option<&Payload>) {
+        let data = error_data.and_then(|data| data.to_value::<serde_json::Value>().ok());
+        let Some(delay_ms) = data.and_then(|data| data["retryAfterMs"].as_u64()) else { return };
+        let start = self.backoff_end.max(now);
+        self.backoff_end = start.max(now + Duration::from_millis(delay_ms));
+        self.backoff_duration += self.backoff_end - start;
     }
 
     /// Counts the subscriptions and the pending joins.
@@ -92,6 +105,9 @@ impl World {
             move_count: 0,
             loss_count: 0,
             shed_call_count: 0,
+            backoff_duration: Duration::ZERO,
+            backoff_end: Duration::ZERO,
+            backoff_duration_at_failure: None,
             unanswered_ids: BTreeSet::new(),
             endpoints,
             encoding: self.random.draw_item(&[Encoding::Json, Encoding::MessagePack]),
@@ -221,6 +237,7 @@ impl World {
                 let is_shed = *error.code == *SystemCode::Overloaded.as_str()
                     && !error.message.contains("calls a second");
                 self.clients.sessions[index].shed_call_count += u32::from(is_shed);
+                self.clients.sessions[index].record_backoff(self.now, error.data.as_ref());
             }
             let session = &mut self.clients.sessions[index];
             if session.is_standby(socket) {
@@ -347,6 +364,13 @@ impl World {
             Request::Mutation(call) => {
                 checker.check_mutation_reply(call, &reply.result, reply.cursor);
                 session.watches.raise_live_floor(checker, reply.cursor);
+                if reply
+                    .result
+                    .as_ref()
+                    .is_err_and(|error| error.system_code() == Some(SystemCode::Overloaded))
+                {
+                    session.backoff_duration_at_failure.get_or_insert(session.backoff_duration);
+                }
                 session.replies.insert(call, reply);
             }
             Request::Query(floor) => checker.check_read(floor, Some(&reply.result), reply.cursor),

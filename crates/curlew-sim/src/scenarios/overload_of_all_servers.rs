@@ -18,6 +18,8 @@ const SESSION_COUNT: usize = 20;
 const LIGHT_CALL_INTERVAL: Duration = Duration::from_millis(500);
 const HEAVY_CALL_INTERVAL: Duration = Duration::from_millis(10);
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client fails no call as `overloaded` until its backoffs exceed this.
+const RETRY_BUDGET: Duration = Duration::from_secs(5);
 
 /// Makes a call of a random session, and waits for `interval`.
 fn send_call(world: &mut World, interval: Duration) -> (usize, CallIndex) {
@@ -81,15 +83,15 @@ fn the_cluster_serves_a_light_load_again_after_an_overload() {
         // The backlog is minutes of work for the executor, and another procedure does not wait for it.
         let other_session = world.add_session(gateways);
         let other_call = world.mutate_in_session(other_session, Mutation::GetDriver { job: 0 });
-        let mut overtaken_count = None;
+        let (mut has_overtaken, mut backlog_time) = (false, world.now);
         for _ in 0..10 {
             run_light_load(world, LIGHT_CALL_INTERVAL);
-            if has_succeeded(world, (other_session, other_call)) {
-                overtaken_count.get_or_insert(count_pending_calls(world));
+            if count_pending_calls(world) > 500 {
+                has_overtaken |= has_succeeded(world, (other_session, other_call));
+                backlog_time = world.now;
             }
         }
-        let overtaken_count = overtaken_count.expect("a call of another procedure starves");
-        assert!(overtaken_count > 500, "only {overtaken_count} calls are pending after that call");
+        assert!(has_overtaken, "a call of another procedure did not succeed while over 500 were pending");
         let pending_count = count_pending_calls(world);
         // A client fails its waiting calls once its retry budget is spent, which can be within these 15 s.
         let sessions = world.clients.sessions.iter();
@@ -103,11 +105,17 @@ fn the_cluster_serves_a_light_load_again_after_an_overload() {
         );
 
         let change_count = count_connection_changes(world);
-        // Clients resend a call until its timeout.
-        run_light_load(world, CALL_TIMEOUT + ms(10_000));
-        let calls = run_light_load(world, ms(5000));
+        // Clients resend a call until its timeout. The time to recover counts from the last backlog of over 500 calls.
+        let early_duration = world.now - backlog_time;
+        run_light_load(world, CALL_TIMEOUT + ms(10_000) - early_duration);
+        let calls = run_light_load(world, early_duration + ms(5000));
         run_light_load(world, ms(1000));
         assert!(calls.into_iter().all(|call| has_succeeded(world, call)), "the overload outlasts its load");
         assert_eq!(count_connection_changes(world), change_count);
+        for duration in
+            world.clients.sessions.iter().filter_map(|session| session.backoff_duration_at_failure)
+        {
+            assert!(duration > RETRY_BUDGET, "a client failed a call after backoffs of only {duration:?}");
+        }
     });
 }
