@@ -33,9 +33,17 @@ By its token alone, that caller looks like a new member whose claims name a new 
 A node now remembers the tokens that its access functions have allowed. After a refusal it runs the rule with the subject's other tokens, on the first state and on the last refusing one.
 That opens nothing to a new member, or after an ended or revoked session. Ignoring refusals from before the token's issue time was rejected, because any new member can get a fresh token.
 
-It costs up to 8 MiB, and a lock and a copy of the claims for each join of a room whose function reads data. A token that expired after the cursor still counts, as it does for a rule
-that looks up the subject. The tests are `a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted` and
+It costs up to 8 MiB, and a lock and a copy of the claims for each join of a room whose function reads data.
+The tests are `a_resume_with_the_token_of_a_new_session_gets_the_events_that_the_previous_one_permitted` and
 `a_resume_with_the_token_of_a_new_session_gets_no_event_that_no_previous_one_permitted`.
+
+### An expired token
+
+At first a token counted if it had not expired at the cursor. An independent model tester of the fix gave a guest a token of 4 s, and posted after its expiry. The subject then became
+a member and resumed. It got those events, which no valid token of it had permitted, and which the node had hidden before the fix.
+
+The earlier token must now be valid until the grant. A member whose session's token expires while it is offline therefore gets a gap notice again. The node cannot tell it from that
+guest, and a notice is the safer error. `a_resume_gets_no_event_from_after_the_previous_token_expired` shows it. A token that is refreshed on a connection is remembered, as it should be.
 
 ## Open
 
@@ -45,10 +53,12 @@ that looks up the subject. The tests are `a_resume_with_the_token_of_a_new_sessi
 | The grant is older than the undo log, which holds 8 MiB and nothing from before a checkpoint was loaded. The history holds 10 minutes. | A member of long standing looks the same. A gap notice for both would break resumes after each restart, and after seconds under load. |
 | The caller had access at its cursor, lost it and regained it. | Only a run on every state between would show that. |
 | The rule looks up a row for each token, such as a session, and the caller resumes with a newer token on a node that does not remember the previous one. It gets a gap notice, where 0.4.0 sent the events. | That node cannot tell it from a new member whose claims name a new row, so it hides the events. |
+| The same, but the previous token expired before the new session began. The notice also replaces the events from before that expiry. | A resume hides only the start of a room's events, and no interval between permitted ones. |
 | The holder of a gateway credential has the new member's token. | The gateway omits the events, and a permit covers the room's history. |
 
-The first four need cursors that are signed for a subject and its rooms, which protocol 2 lacks.
+The first five need cursors that are signed for a subject and its rooms, which protocol 2 lacks.
 
 **Tests.** `a_resume_gets_no_event_from_before_its_access_was_granted`. Expected to fail, in the table's order: `a_resume_gets_no_event_from_before_its_subject_had_the_role`,
 `a_resume_gets_no_event_from_before_a_grant_that_has_left_the_undo_log`, `a_resume_gets_no_event_from_between_a_withdrawal_and_the_next_grant`,
-`a_node_that_has_not_seen_the_previous_session_sends_the_events_that_it_permitted` and `a_permit_covers_no_event_from_before_its_token_had_access`.
+`a_node_that_has_not_seen_the_previous_session_sends_the_events_that_it_permitted`, `a_resume_gets_the_events_from_before_the_previous_token_expired` and
+`a_permit_covers_no_event_from_before_its_token_had_access`.

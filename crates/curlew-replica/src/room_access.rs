@@ -137,10 +137,10 @@ impl RuleEvaluator<'_> {
     }
 
     /// Returns whether `room` allows `token` after both records `seqs`, by runs that start before `deadline`. The token
-    /// must not have expired by the first of them, and must not be revoked.
+    /// must not have expired by the record after them, and must not be revoked.
     fn is_token_allowed(&mut self, token: &Auth, room: &str, seqs: [Seq; 2], deadline: Duration) -> bool {
-        let first_time_ms = self.version.read_past_state(seqs[0], |transaction| transaction.time_ms());
-        first_time_ms.is_some_and(|time_ms| time_ms < read_token_expiry_ms(token).unwrap_or(u64::MAX))
+        let grant_time_ms = self.version.read_past_state(seqs[1], |transaction| transaction.time_ms());
+        grant_time_ms.is_some_and(|time_ms| time_ms < read_token_expiry_ms(token).unwrap_or(u64::MAX))
             && self.version.check_revocation(token).is_ok()
             && seqs.into_iter().all(|seq| {
                 self.interpreter.read_clock() < deadline

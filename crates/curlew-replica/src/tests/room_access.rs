@@ -216,7 +216,7 @@ fn a_resume_finds_the_grant_of_a_deploy_whose_top_level_is_large() {
 }
 
 #[test]
-fn an_earlier_token_covers_a_resume_only_if_it_had_not_expired_at_the_cursor() {
+fn an_earlier_token_covers_a_resume_only_if_it_had_not_expired_at_the_grant() {
     for (expiry_ms, expects_grant) in [(START_MS + 1_000, false), (START_MS - 1_000, true)] {
         let claims = Payload::from_value(&serde_json::json!({ "exp": expiry_ms / 1_000 })).unwrap();
         let token =

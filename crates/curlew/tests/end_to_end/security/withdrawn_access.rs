@@ -453,6 +453,42 @@ fn a_resume_with_the_token_of_a_new_session_gets_no_event_that_no_previous_one_p
     check_resume("ann", "after a revoked one", cursor);
 }
 
+/// Resumes with the token of a new session, once the previous one has expired, and returns the text of the first event.
+/// Without `text_before_expiry`, the room's event follows the expiry.
+fn resume_after_expiry(text_before_expiry: Option<&str>) -> String {
+    let fixture @ (cluster, admin) = &start_session_application();
+    start_session(fixture, "ann", 1, "first");
+    let key = TokenKey::new(&read_secret(cluster));
+    let issue_ms = read_unix_time_ms();
+    let token = key.mint("ann", &["first".into()], issue_ms, Duration::from_secs(5)).unwrap();
+    drop(join_rooms(&cluster.urls()[0], Some(&token), &["desk"]));
+    let cursor = post_for_cursor(admin, "lobby");
+    post_message(admin, &["lobby"], "before the expiry");
+    if let Some(text) = text_before_expiry {
+        post_message(admin, &["desk"], text);
+    }
+    wait_until("the token has expired", || read_unix_time_ms() > issue_ms + 6_500);
+    if text_before_expiry.is_none() {
+        post_message(admin, &["desk"], "hidden");
+    }
+    read_first_resumed_text(fixture, &start_session(fixture, "ann", 2, "second"), "desk", cursor)
+}
+
+#[test]
+fn a_resume_gets_no_event_from_after_the_previous_token_expired() {
+    assert_eq!(resume_after_expiry(None), "last");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an expired token covers no event")]
+fn a_resume_gets_the_events_from_before_the_previous_token_expired() {
+    assert_eq!(
+        resume_after_expiry(Some("missed")),
+        "missed",
+        "known issue: an expired token covers no event"
+    );
+}
+
 /// The restarted node stands for any that has not seen the previous token.
 #[test]
 #[should_panic(expected = "known issue: a token of a new session loses permitted events")]
