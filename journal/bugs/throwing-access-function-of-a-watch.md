@@ -5,7 +5,7 @@ describes as an error after which the query stays watched. No result followed.
 
 **Cause.** The watch worker passed the function's own error on as the refusal. An `AppError` and a timeout took the same path.
 
-**The fix.** The watch ends with `access_denied`, whose message has the thrown code and message, and which keeps an `AppError`'s data. After a timeout it ends with `unavailable`, so
+**The fix.** The watch ends with `access_denied`, whose message has the thrown code and message, and which keeps an `AppError`'s data. After a timeout it ends with `overloaded`, so
 the clients watch again: a paused machine must not end a watch for good. Keeping the watch was rejected, because a function that throws refuses access to a room too.
 
 **What the fix broke.** Five of 3,899 simulator seeds, 137 the first, then told an allowed caller `access_denied`, because a node had crashed in the access
@@ -14,3 +14,7 @@ function. That is no verdict, so it keeps the code `procedure_failed`, as in 0.4
 **Cost.** A client that matched the code of an `AppError` from a watched query's access function now gets `access_denied`. A plain call still gets the thrown error.
 
 **Test.** `an_access_function_that_fails_ends_its_watch_with_a_code_that_ends_watches`.
+
+**A timeout's code.** It was `unavailable` at first. An independent model tester of the fix watched a query whose access function never returns. The TypeScript query was still `loading`
+after 40 s, where 0.4.0 showed the error. By reading, the Rust core would also have changed nodes again and again. TypeScript shows `overloaded` while it retries. The Rust core retries it
+without a report, as it does at a limit on watches. The tester saw no thrown message reach a caller.

@@ -162,8 +162,8 @@ fn convert_to_refusal(error: CallError) -> CallError {
         Some(SystemCode::AccessDenied) => return error,
         // A node's crash says nothing about the caller's access.
         _ if error.is_node_crash() => return error,
-        // A timeout is no verdict, and clients watch again after this code.
-        Some(SystemCode::TimeLimitExceeded) => SystemCode::Unavailable,
+        // A timeout is no verdict. Clients watch again after this code, and do not take it for a fault of the node.
+        Some(SystemCode::TimeLimitExceeded) => SystemCode::Overloaded,
         _ => SystemCode::AccessDenied,
     };
     let refusal = CallError::system(code, format!("the access function failed with {error}"));

@@ -142,7 +142,7 @@ fn an_access_function_that_fails_ends_its_watch_with_a_code_that_ends_watches() 
     for (statement, expected_code) in [
         ("ctx.db.get(jobs, 2).size", "access_denied"),
         (r#"throw new AppError("not_owner", "another owner")"#, "access_denied"),
-        ("for (console.log(2_000); ; )", "unavailable"),
+        ("for (console.log(2_000); ; )", "overloaded"),
     ] {
         let mut node = start_node();
         node.deploy(&format!(
