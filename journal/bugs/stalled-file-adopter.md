@@ -30,3 +30,14 @@ few milliseconds only if the renaming client dies, and the next client of this r
 
 `stalled-file-clients.test.ts` has the offline adopter, and freezes an adopter before each of its file operations. It fails without the rename, and
 without either rule. `persistence-processes.test.ts` runs an offline and a stopped process against a cluster.
+
+## A listing missed the renamed slot
+
+An independent model tester of the fix froze, cut off and killed about 600 processes, some with the library of 0.4.0. None of 56,000 mutations was
+lost, repeated or run after `not_executed`. One process did overtake the mutations of four that had ended before it started. With delayed disks, that
+happened in 10 of 54 rounds, and in none of 18 without a rename.
+
+A listing read the directory's names, and then looked for each log. A slot that was renamed in between was under neither name, so a second waiting
+process saw nothing to wait for. `ClientStore.open` could miss the saved state in the same way. A listing with a name that has no log is now repeated
+until two agree, which costs a second pass while such a directory exists. "a slot that is revoked during another client's scan is not overlooked" and
+its twin for `open` fail without that.

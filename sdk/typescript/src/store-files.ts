@@ -114,10 +114,15 @@ export class FileStore implements SlotStore {
     return renaming.status === "fulfilled";
   }
 
+  /** The mutations of a directory without a log may have just moved, so such a listing must repeat to be complete. */
   async listSlotIds(): Promise<string[]> {
-    const ids: string[] = [];
-    for (const id of await this.listDirectories()) if (await this.hasLog(id)) ids.push(id);
-    return ids;
+    for (let previousListing: string | undefined; ;) {
+      const [names, ids] = [await this.listDirectories(), [] as string[]];
+      for (const name of names) if (await this.hasLog(name)) ids.push(name);
+      const listing = JSON.stringify([names, ids]);
+      if (ids.length === names.length || listing === previousListing) return ids;
+      previousListing = listing;
+    }
   }
 
   /** Reads every log, since any of them may have adopted one of `ids`, until a listing has no new one. */

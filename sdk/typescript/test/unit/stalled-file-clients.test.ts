@@ -53,7 +53,7 @@ test("a stalled adopter of a FileStorage holds up no later client", async () => 
   const later = await startMutation("later");
   const socket = await connectAnn(later);
   const names: string[] = [];
-  for (let step = 0; step < 100 && !names.includes("later"); step++) {
+  for (let step = 0; step < 16 && !names.includes("later"); step++) {
     socket.deliverFrame({ heartbeat: { timeMs: 0 } });
     await vi.advanceTimersByTimeAsync(500);
     await waitForSave(later);
@@ -129,3 +129,44 @@ test("an adopter that freezes in any file operation blocks no later client, and 
   while (await freezeAdopter(freezeIndex)) freezeIndex++;
   expect(freezeIndex).toBeGreaterThan(15);
 });
+
+/** Revokes a slot before the file operation `revocationIndex` of `readStore`. Returns whether it has that many. */
+async function revokeDuringRead(
+  revocationIndex: number,
+  readStore: (storage: FileStorage) => Promise<void>,
+): Promise<boolean> {
+  const storage = createStorage();
+  const [orphan, adopter] = [createSlot(storage), createSlot(storage)];
+  await orphan.saveMutation(1, "orphaned");
+  await orphan.close();
+  await adopter.scanSlots();
+  await adopter.saveMutation(1, "stalled");
+  const store = new FileStore(storage, "key");
+  const [id = ""] = await store.listSlotIds();
+  let operationCount = 0;
+  const revokeOnce = async () => {
+    if (operationCount++ !== revocationIndex) return;
+    const revokeSlot = () => store.revokeSlot(id);
+    expect(await operationHooks.run(() => {}, revokeSlot)).toBe(true);
+  };
+  await operationHooks.run(revokeOnce, () => readStore(storage));
+  await adopter.close();
+  return operationCount > revocationIndex;
+}
+
+test.for(["scan", "open"])(
+  "a slot that is revoked during another client's %s is not overlooked",
+  async (kind) => {
+    const readStore = async (storage: FileStorage) => {
+      if (kind === "open")
+        return expect((await ClientStore.open(storage, "key")).claimSlot().slot.expectsMutations).toBe(true);
+      const { slot, scanSlots, close } = createSlot(storage);
+      await scanSlots();
+      expect(slot.isBlocked || slot.isAdopting).toBe(true);
+      await close();
+    };
+    let revocationIndex = 0;
+    while (await revokeDuringRead(revocationIndex, readStore)) revocationIndex++;
+    expect(revocationIndex).toBeGreaterThan(1);
+  },
+);
