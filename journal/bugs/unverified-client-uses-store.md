@@ -53,6 +53,15 @@ owner's issuer was renamed in between.
 The tests are "another service's user does not own a store that has no issuer" and its two neighbours in `saved-subject.test.ts`, and the last two of
 `subjects.rs`. They failed before the fix.
 
+An independent model tester of the fix found its price. The owner saved a mutation offline with the cluster's own token, and next had a login service's
+token for the same subject. The mutation failed unsent, whereas 0.4.0 and a new store commit it. A token without an `iss` can only be the cluster's,
+whose subjects have no prefix, so it now proves the owner at once. "a store that has no issuer keeps the mutation of the cluster's own token for a login
+service's" shows it.
+
+The loss remains if the mutation was saved with a login service's token, and the issuer changes before a node has accepted any client of this release.
+The store then has the same bytes as after another service's user, and only the cluster knows an issuer's prefix. Running the call as the wrong user is
+worse than a reported failure. "known issue: a store that has no issuer keeps its owner's mutation if the issuer is renamed" is expected to fail.
+
 ## Kotlin's list of restored calls
 
 With a fixed token of another issuer, `restoredMutations` is now empty. After an issuer's renaming, the outcomes stay saved, and the next client lists

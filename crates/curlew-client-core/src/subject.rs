@@ -79,7 +79,12 @@ impl ClientSubject {
             return false;
         }
         let is_accepted = if self.accept_name(Some(claims.sub.clone())) {
-            if self.cluster_subject.is_none() {
+            // Only the cluster's own tokens have no issuer, and their subjects have no prefix.
+            if self
+                .cluster_subject
+                .as_ref()
+                .is_none_or(|subject| claims.iss.is_empty() && *subject == claims.sub)
+            {
                 self.issuer.get_or_insert_with(|| claims.iss.clone());
             }
             let is_same_issuer = self.issuer.as_ref() == Some(&claims.iss);

@@ -67,7 +67,9 @@ export class ClientSubject {
     const { saved } = this;
     if (claims.sub !== (this.claims ?? claims).sub) return false;
     if (this.acceptName(claims.sub)) {
-      if (saved.clusterSubject === undefined) saved.issuer ??= claims.iss;
+      // Only the cluster's own tokens have no issuer, and their subjects have no prefix.
+      const isClusterSubject = claims.iss === "" && claims.sub === saved.clusterSubject;
+      if (saved.clusterSubject === undefined || isClusterSubject) saved.issuer ??= claims.iss;
       const isSameIssuer = claims.iss === saved.issuer;
       if (this.claims === undefined) this.isUnverified = !isSameIssuer;
       // Two issuers may share their subjects, which only a comparison of two `welcome` frames shows.

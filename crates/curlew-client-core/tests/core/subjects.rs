@@ -212,7 +212,8 @@ fn create_state_without_issuer() -> SavedState {
 
 #[test]
 fn a_state_without_an_issuer_runs_only_its_owners_offline_mutations() {
-    for (issuer, expected_count) in [("drivers", 2), ("staff", 3)] {
+    // The cluster's own tokens have no issuer, and their subjects no prefix.
+    for (issuer, expected_count) in [("drivers", 2), ("staff", 3), ("", 3)] {
         for has_fixed_token in [false, true] {
             let mut state = create_state_without_issuer();
             let mut harness =
@@ -232,7 +233,7 @@ fn a_state_without_an_issuer_runs_only_its_owners_offline_mutations() {
             }
             owner.reconnect(welcome);
             assert_eq!(count_saved_mutations(&mut owner, &mut state), expected_count);
-            assert_eq!(state.mutations.contains_key(&2), issuer == "staff");
+            assert_eq!(state.mutations.contains_key(&2), issuer != "drivers");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 import { expect, test, vi } from "vitest";
 import { ClientStore } from "../../src/index.ts";
+import { expectKnownIssue } from "../known-issue.ts";
 import { Harness, settleCall } from "./harness.ts";
 import {
   closeClient,
@@ -236,6 +237,24 @@ test.for(["fixed", "provided", "option"])(
     expect(await listCommittedNames(storage, "staff", "ann")).toEqual(["saved", "offline", "own"]);
   },
 );
+
+test.for(["fixed", "provided", "option"])(
+  "a store that has no issuer keeps the mutation of the cluster's own token for a login service's (%s)",
+  async (kind) => {
+    const storage = await createStorageWithoutIssuer();
+    await closeClient(await saveOffline(storage, "", kind));
+    // That token proves the owner, so `saved` has timed out.
+    expect(await listCommittedNames(storage, "staff", "ann")).toEqual(["offline", "own"]);
+  },
+);
+
+test("known issue: a store that has no issuer keeps its owner's mutation if the issuer is renamed", async () => {
+  const storage = await createStorageWithoutIssuer();
+  await closeClient(await saveOffline(storage, "staff", "fixed"));
+  const names = await listCommittedNames(storage, "renamed", "ann");
+  expect(names).toContain("own");
+  expectKnownIssue(() => expect(names).toEqual(["saved", "offline", "own"]));
+});
 
 test("a running owner does not send another service's mutation from a store that had no issuer", async () => {
   const [storage, onRestoredMutation] = [await createStorageWithoutIssuer(), vi.fn()];
