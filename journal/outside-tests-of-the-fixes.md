@@ -91,7 +91,7 @@ A copied data directory that takes over an archive stays open, and so does a rec
 | Elections | 3 | A handover chose a voter that lost large packets. |
 | Actions, restores and imports | 4 | A rollback to a leftover nested `renamedFrom` was refused. |
 | The bundler and the pages | 4 | Two kinds of CommonJS modules failed. The booking page kept an old notice. |
-| Room access and clients | ROOMS |
+| Room access and clients | 4 | An expired token opened later events to a resume. A Node process overtook an ended client's mutations. A store of 0.4.0 lost a mutation after a change of issuer, which is partly open. |
 
 These testers repaired most of their finds themselves. **No tester has tried those repairs,** or the six fixes that came from [the leads](leads.md).
 Nobody has tried the retries of the epoch file, or the chart's check of an upgrade, apart from their authors.
