@@ -19,7 +19,15 @@ def add_note(cluster: Cluster) -> str:
 
 
 def get_call_status(cluster: Cluster, headers: dict[str, str]) -> int:
-    return create_session().post(f"{cluster.urls[-1]}/v1/call/deleteNote", json={"id": 1}, headers=headers).status_code
+    """Repeats a call whose outcome is unknown, as after a refusal of the gateway's resend to another node."""
+    url, statuses = f"{cluster.urls[-1]}/v1/call/deleteNote", []
+
+    def send_call() -> bool:
+        statuses.append(create_session().post(url, json={"id": 1}, headers=headers).status_code)
+        return statuses[-1] != 504
+
+    wait_until(send_call, "the call has a known outcome")
+    return statuses[-1]
 
 
 def create_headers(cluster: Cluster, subject: str) -> dict[str, str]:
