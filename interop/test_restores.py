@@ -19,12 +19,13 @@ def add_note(cluster: Cluster) -> str:
 
 
 def get_call_status(cluster: Cluster, headers: dict[str, str]) -> int:
-    """Repeats a call whose outcome is unknown, as after a refusal of the gateway's resend to another node."""
+    """Repeats the call if the gateway has resent it to another node, whose refusal leaves the outcome unknown."""
     url, statuses = f"{cluster.urls[-1]}/v1/call/deleteNote", []
 
     def send_call() -> bool:
-        statuses.append(create_session().post(url, json={"id": 1}, headers=headers).status_code)
-        return statuses[-1] != 504
+        response = create_session().post(url, json={"id": 1}, headers=headers)
+        statuses.append(response.status_code)
+        return response.status_code != 504 or not response.json()["error"]["message"].endswith("(token_revoked)")
 
     wait_until(send_call, "the call has a known outcome")
     return statuses[-1]

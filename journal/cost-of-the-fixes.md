@@ -146,3 +146,18 @@ curlew-bench rolling-restart --curlew-binary OLD --next-binary NEW --rows 50000 
 ```
 
 [The loss of a zone](bugs/zone-loss-does-not-settle.md#what-remains) still settles, but had more late deliveries.
+
+5aa3838 and 8d225695 ran alternately, three times each, with no violation or failed call. `peak` lasted 10 s, and `failover` 14 s with two kills. A figure is in parentheses
+if the host withheld over 30 s of CPU from its run.
+
+| | 5aa3838 | 8d225695 |
+|---|--:|--:|
+| `peak`, write p50, ms | (4.30), (13.5), 4.10 | (5.03), 4.23, 4.34 |
+| `peak`, write p99, ms | (8.7), (40.6), 7.1 | (11.7), 7.4, 7.7 |
+| `peak`, server cores | (8.3), (12.0), 7.7 | (9.7), 8.3, 8.5 |
+| `failover`, write p99, ms | (20.7), (17.4), 15.0 | (25.8), 14.9, 15.4 |
+| `failover`, longest write stall, ms | (19), (17), 15 | (35), 14, 18 |
+| `transfer`, uniform, thousand writes a second | (384), (394), 392 | (312), 395, 380 |
+| `transfer`, Zipf, thousand writes a second | (238), (250), 248 | (172), 236, 221 |
+
+`transfer` on hot keys is again 11% slower by the medians, and has not been profiled. Against the one undisturbed run of 5aa3838, `peak` has 3 to 8% more latency and 8 to 11% more CPU.

@@ -96,6 +96,12 @@ A copied data directory that takes over an archive stays open, and so does a rec
 These testers repaired most of their finds themselves. **No tester has tried those repairs,** or the six fixes that came from [the leads](leads.md).
 Nobody has tried the retries of the epoch file, or the chart's check of an upgrade, apart from their authors.
 
+A last reader accepted the changed tests of consensus, of the overload and of slow resumes, whose clients now ping. It found two looser than necessary. The retry in the
+tests of restored revocations was narrowed. `check_typed_value` still excuses a "duplicate field" error without confirming that the value has one.
+
+Six tests failed once or twice while the host took about 40% of the CPU time. Three were corrected: that retry, a fault test whose token expired before its first join, and the top level
+of `packages_app`, which now runs before the concurrent tests. Three are unchanged: the demo's events, a presence after a lost gateway, and a refresh of a token of 3 s.
+
 ## The simulator
 
 Seeds 0 to 11,999 passed on 9cfdea8b. The planted bugs were checked only for still matching the source.

@@ -10,6 +10,7 @@ write, because a new record would keep the old ones for another retention time. 
 **Cost.** One read of the log at each start. A wrong clock moves the end of that one segment.
 
 **Unchanged.** A node removes nothing until it has served for a sixteenth of the retention time, and at most a minute. That protects [the records of lost members](sealed-node-expires-log.md).
+The finder's reproduction restarts just at that interval, so it passes only sometimes: 2 of 4 runs at a6627f23, and 3 of 4 at b394a129. With 2.5 s between restarts it passed both runs.
 
 **Tests.** `a_segment_ends_within_the_retention_time_despite_restarts` and `a_segment_that_has_aged_while_its_node_was_down_gets_no_further_record` in `curlew-replica`, and
 `test_a_record_expires_although_its_node_restarts_often`. That one waited 4 s with a retention of an hour, which is less than that first minute. It now has 160 s, and waits for less than those.

@@ -149,11 +149,19 @@ fn a_client_whose_token_expired_during_an_outage_refreshes_resumes_and_commits_o
         let key = TokenKey::new(&secret);
         let mint_token = |ttl| key.mint("ann", &[ADMIN_ROLE.to_owned()], read_unix_time_ms(), ttl);
         // Like an application that is suspended, the provider has only the old token until it is replaced.
-        let (token_sender, token) = watch::channel(mint_token(SHORT_TOKEN_TTL)?);
+        let (token_sender, token) = watch::channel(mint_token(TIMEOUT)?);
         let token_source = TokenSource::from_provider(move || ready(anyhow::Ok(token.borrow().clone())));
         let options = ClientOptions { token: token_source, ..ClientOptions::default() };
-        let client = Client::new(Endpoints::parse(cluster.urls())?, options);
-        let mut listener = Listener::join(&client).await;
+        // On a busy machine the token can expire before the join. A new client then repeats the setup.
+        let started_at = std::time::Instant::now();
+        let (client, mut listener) = loop {
+            token_sender.send_replace(mint_token(SHORT_TOKEN_TTL)?);
+            let client = Client::new(Endpoints::parse(cluster.urls())?, options.clone());
+            if let Ok(listener) = tokio::time::timeout(SHORT_TOKEN_TTL, Listener::join(&client)).await {
+                break (client, listener);
+            }
+            assert!(started_at.elapsed() < TIMEOUT, "no client joined within its token's lifetime");
+        };
 
         ALL_NODES.iter().try_for_each(|&index| cluster.nodes_mut()[index].pause())?;
         let pending = client.mutate("increment", encode_arguments(&json!({})));
