@@ -11,3 +11,12 @@ Both then passed 20 times, at a load average of about 60. Their final assertions
 
 The conformance test "subscriptions share a room" failed once on a busy machine. It required a query to see another caller's write straight after a
 reconnect, but a lagging follower may answer until the client has seen that write's event. It now waits for the event, and then makes the same checks.
+
+## A gap notice before a removal
+
+"a token is refreshed before it expires, and a lost role removes the room" failed once on an overloaded machine, with a gap notice in place of the removal. The test was wrong. It waited for any
+item, and required the last one to be the removal. If the token of 3 s expires before its replacement arrives, the client resumes, and a refused resume gets the
+[documented gap notice](last-events-lost-silently.md) and then `left`. The test could run between those two.
+
+With a provider that was 2.5 s late, all 32 clients got both items, and a poll every millisecond saw the notice alone once. With a prompt provider, all 32 got only the removal. The failed run had no trace,
+so its cause is inferred. The test now waits for the removal, and allows only that one notice before it. The old one allowed any items.

@@ -188,8 +188,12 @@ describe.for(DRIVER_NAMES)("%s", { concurrent: true }, (name) => {
     await vi.waitUntil(() => client.appendValues(1).then(() => client.tokenRequestCount >= 3), WAIT_OPTIONS);
     await client.checkLedger(copy);
     client.fetchToken = () => cluster.mintToken("1h", "reader");
-    await vi.waitUntil(() => copy.values.length > client.appendedCount, WAIT_OPTIONS);
-    expect(copy.values.at(-1)).toEqual({ removed: "access_denied" });
+    const removal = { removed: "access_denied" };
+    await vi.waitFor(() => expect(copy.values.at(-1)).toEqual(removal), WAIT_OPTIONS);
+    // A gap notice precedes the removal if the old token has expired first, or if the gateway's stream lags.
+    expect([[removal], [{ gap: "history_expired" }, removal]]).toContainEqual(
+      copy.values.slice(client.appendedCount),
+    );
   });
 
   test("calls that are pending when the token expires commit once after a refresh", async (context) => {
