@@ -152,3 +152,15 @@ An independent model tester, which wrote none of them, compared each with its pr
 | `wait_for_pending_requests` | It required more than the rate limit allows. | **As strict.** It adds only the backlog's time at that limit, and nothing in a run without one. |
 | `check_command_result` | A kept file is a link, so later damage changes it after the report's count. | **As strict as a report can be checked.** Damage before the request to keep the files is still checked. Later damage to another file of that node is exempt too, but the scenario of the steps then compares the kept records themselves. |
 | The audit's `find_next_due_times` | It ignored the documented catch-up after a slow run. | **Tightened.** After one repeated run, every occurrence of an outage of any length could run, whereas the promise ends at four intervals. A run starts after the previous one, which now bounds it. Test: `test_a_slow_run_excuses_no_catch_up_of_over_four_intervals`. |
+
+## The timeout of the TypeScript unit tests
+
+It rose from 5 to 60 s, since five tests exceeded 5 s on a busy machine. An independent model reader judged that weaker, and was right for one helper.
+
+| Tests | Did the 5 s check anything? |
+|---|---|
+| Those that call `closeClient` | **Yes, and it is restored.** The helper advances the fake clock by 1 ms for each real one, so the timeout bounded the last write. With a planted delay of 6 s in `close()`, a test failed at 5 s and passed at 60 s. The helper now asserts at most 100 ms of fake time, and catches that delay. |
+| The others with fake timers | No. Each advances the clock by a stated amount, and a promise that is still pending then never settles. |
+| "a reply costs the same however many calls are pending" | No. It counts steps. |
+| Those with real files or processes | No. They have had their own timeouts of 120 or 300 s. |
+| Those of values and patches | No. They compare results, and claim no speed. |

@@ -1,6 +1,6 @@
 // A storage and clients for the tests of `persistence`.
 
-import { vi } from "vitest";
+import { expect, vi } from "vitest";
 import { type ClientOptions, ClientStore, type PersistenceOptions } from "../../src/index.ts";
 import { createPosition, type FakeSocket, Harness } from "./harness.ts";
 
@@ -70,7 +70,10 @@ export async function waitForSave({ client }: Harness): Promise<void> {
   await save;
 }
 
-export async function closeClient(harness: Harness): Promise<void> {
+/** The last write must end within `maxElapsedMs` of fake time. Real files need `Infinity`. */
+export async function closeClient(harness: Harness, maxElapsedMs = 100): Promise<void> {
+  const startMs = Date.now();
   harness.client.close();
   await waitForSave(harness);
+  expect(Date.now() - startMs).toBeLessThanOrEqual(maxElapsedMs);
 }

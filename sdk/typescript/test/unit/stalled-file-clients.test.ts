@@ -47,7 +47,7 @@ test("a stalled adopter of a FileStorage holds up no later client", async () => 
     await waitForSave(harness);
     return Object.assign(harness, { outcome });
   };
-  await closeClient(await startMutation("orphaned"));
+  await closeClient(await startMutation("orphaned"), Infinity);
   // It never connects, so it finishes no adopted mutation.
   const adopter = await startMutation("stalled");
   const later = await startMutation("later");
@@ -62,8 +62,8 @@ test("a stalled adopter of a FileStorage holds up no later client", async () => 
   expect(names).toEqual(["orphaned", "stalled", "later"]);
   await waitForSave(adopter).catch(() => {});
   expect(await adopter.outcome).toMatchObject({ outcome: "unknown" });
-  await closeClient(later);
-  await closeClient(adopter);
+  await closeClient(later, Infinity);
+  await closeClient(adopter, Infinity);
   expect((await new FileStore(storage, "key").readSlots()).flatMap(({ mutations }) => mutations)).toEqual([]);
 });
 
