@@ -33,3 +33,7 @@ next client must start from `[]` in the first, and from `[7]` in the second.
 
 Saving `[7]` with the previous cursor is right for both, if the client can prove that the event was not applied. But the next client then delivers the
 event to the same listener, which closes it again, so no client ever passes that event. The gap notice makes progress, and loses nothing silently.
+
+That option was built: the client captured the state before each frame, and saved that capture if a listener changed the state after its `close()`. The expected failure passed, and four other tests failed.
+A listener that applied its event before `close()` lost that change until the event's second delivery, and a pending gap notice was not repeated. By reading, a mutation that the listener had made stays saved, and
+the second delivery makes it again. Every frame also costs a capture of the whole state. It was undone.

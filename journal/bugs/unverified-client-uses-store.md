@@ -78,3 +78,6 @@ In one run, the owner starts offline, its provider fails, it saves a mutation an
 library gets the same key, the same options and the same error, so it writes the same bytes, and the cluster has seen neither. The owner's next client
 must send the mutation in the first run, since its save was confirmed. So it sends it in the second. Only the option `subject`, or a key for each user,
 makes the runs differ. Requiring the option would fail the offline starts that 0.4.0 serves.
+
+An attempt in the TypeScript client deferred every save until the proof, also without a token. The expected failure then no longer held, but all three cases of "a mutation
+that precedes the first token is saved once …" failed: the owner's offline mutation was not saved after its provider had failed or timed out, or at `close()`. It was undone.

@@ -61,6 +61,28 @@ fn the_next_client_repeats_the_frame_and_holds_its_own_mutations_until_the_outco
 }
 
 #[test]
+#[should_panic(expected = "known issue: a mutation of a new session can overtake a restored one")]
+fn a_restored_mutation_that_has_timed_out_cannot_commit_after_the_new_clients_own() {
+    let mut state = SavedState::default();
+    let mut first = connect_client(&state, 1);
+    first.core.set_call_timeout(Duration::from_millis(100));
+    let restored_id = first.start_mutation();
+    save_changes(&mut first, &mut state);
+    let restored_session = state.mutations[&restored_id].first_send.unwrap().session;
+    let mut second = connect_client(&state, 2);
+    second.start_mutation();
+    save_changes(&mut second, &mut state);
+    assert_eq!(second.take_call_ids(), [restored_id]);
+    second.advance_time(100);
+    assert_eq!(second.take_log(), ["1: outcome_unknown Unknown"]);
+    let can_overtake = |frame: &ClientFrame| matches!(frame, ClientFrame::Mutate { session, .. } if *session != restored_session);
+    assert!(
+        !second.take_frames().iter().any(can_overtake),
+        "known issue: a mutation of a new session can overtake a restored one"
+    );
+}
+
+#[test]
 fn an_old_outcome_does_not_let_a_query_read_an_old_state() {
     let mut state = SavedState::default();
     let mut first = connect_client(&state, 1);
