@@ -16,5 +16,13 @@ function. That is no verdict, so it keeps the code `procedure_failed`, as in 0.4
 **Test.** `an_access_function_that_fails_ends_its_watch_with_a_code_that_ends_watches`.
 
 **A timeout's code.** It was `unavailable` at first. An independent model tester of the fix watched a query whose access function never returns. The TypeScript query was still `loading`
-after 40 s, where 0.4.0 showed the error. By reading, the Rust core would also have changed nodes again and again. TypeScript shows `overloaded` while it retries. The Rust core retries it
-without a report, as it does at a limit on watches. The tester saw no thrown message reach a caller.
+after 40 s, where 0.4.0 showed the error. By reading, the Rust core would also have changed nodes again and again. TypeScript shows `overloaded` while it retries. The tester saw no thrown
+message reach a caller.
+
+**The Rust core reported nothing.** It retried that `overloaded` silently, so a Rust, Python or Kotlin watch never yielded, where 0.4.0 ended it with the error. A model developer found it by reading,
+and a Rust client on a real node had no snapshot after 90 s. The core now yields one snapshot with the error, which is not live, and goes on retrying.
+
+Reporting every `overloaded`, as TypeScript does, was rejected: reading such a snapshot's result throws, so a loop that survives a short overload in 0.4.0 would end. The core recognizes the timeout by
+the start of its message, since the error's data is documented as `{retryAfterMs}`. One timeout on a paused machine now gives such a snapshot too, as a handler's timeout does.
+
+The tests are `an_access_timeout_is_reported_once_and_the_watch_is_sent_again` and the conformance case "a watch reports its access function's timeout, and recovers", which also ties the core to the node's message.

@@ -17,7 +17,9 @@ use super::{
     ClientCore, Connection, Joined, Notification, Phase, Reply, RequestId, Resume, STABLE_CONNECTION_AGE,
     SubscriptionItem,
 };
-use crate::failure::{choose_backoff, convert_error_body, draw_backoff, is_transient, read_retry_hint};
+use crate::failure::{
+    choose_backoff, convert_error_body, draw_backoff, is_access_timeout, is_transient, read_retry_hint,
+};
 
 /// How often one node may refuse one request as `unavailable` before the client tries another.
 const MAX_REFUSALS_PER_NODE: u32 = 3;
@@ -304,6 +306,10 @@ impl ClientCore {
             let hint = read_retry_hint(&error).map_or(Duration::ZERO, |(delay, _)| delay);
             let delay = hint.max(draw_backoff(&mut self.rng, failure_count));
             self.watches.schedule_retry(id, now + delay, &mut self.notifications);
+            // An access function may time out at every retry, so the application learns of it.
+            if is_access_timeout(&error) {
+                self.watches.report_refusal(id, error, self.epoch, &mut self.notifications);
+            }
         } else {
             self.watches.end_watch(id, error, &mut self.notifications);
         }

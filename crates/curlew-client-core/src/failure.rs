@@ -21,6 +21,8 @@ const MAX_BUDGET: Duration = Duration::from_secs(5);
 const BUDGET_PER_ADMISSION: Duration = Duration::from_millis(250);
 /// A budget that no call has needed for this long is full again.
 const BUDGET_RESET_DELAY: Duration = Duration::from_secs(60);
+/// The start of the message that distinguishes an access function's timeout from a lack of capacity.
+const ACCESS_TIMEOUT_PREFIX: &str = "the access function failed with time_limit_exceeded";
 
 /// Why a backoff is needed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,6 +106,11 @@ pub fn is_transient(error: &CallError) -> bool {
                 | SystemCode::OutcomeUnknown
         )
     )
+}
+
+/// Returns whether `error` refuses a watch because its access function has passed its time limit.
+pub(crate) fn is_access_timeout(error: &CallError) -> bool {
+    error.system_code() == Some(SystemCode::Overloaded) && error.message.starts_with(ACCESS_TIMEOUT_PREFIX)
 }
 
 /// Returns whether the leader runs a session's next mutation without the one that ended with `error`.

@@ -222,7 +222,8 @@ pub enum WatchItem {
 /// A watched query's result at one position of the log.
 #[derive(Clone, Debug, PartialEq)]
 pub struct WatchSnapshot {
-    /// What the query returns or throws at `cursor`. A query that throws stays watched.
+    /// What the query returns or throws at `cursor`. A query that throws stays watched. So does one whose access
+    /// function times out: the error is then `overloaded`, with the previous snapshot's `cursor` or `seq` 0.
     pub result: CallResult,
     /// The end of the record at which `result` holds.
     pub cursor: Cursor,

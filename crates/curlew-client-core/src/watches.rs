@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use curlew_protocol::frame::{ClientFrame, WatchUpdate};
 use curlew_protocol::patch::apply_patch;
-use curlew_types::{CallError, CallResult, Cursor, Payload, Seq};
+use curlew_types::{CallError, CallResult, Cursor, Epoch, Payload, Seq};
 
 use super::delay_probe::DelayProbe;
 use super::interface::{Notification, Reply, RequestId, WatchItem, WatchSnapshot};
-use crate::failure::convert_error_body;
+use crate::failure::{convert_error_body, is_access_timeout};
 
 /// How long a mutation's reply waits for the live watches to reflect the mutation.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(250);
@@ -110,6 +110,26 @@ impl Watches {
         watch.send_at = Some(send_at);
         self.unsent.insert((send_at, id));
         self.handle_behind(&[id], notifications);
+    }
+
+    /// Replaces the result of watch `id`, which waits for its retry, with `error`. Its cursor does not advance.
+    pub(crate) fn report_refusal(
+        &mut self,
+        id: RequestId,
+        error: CallError,
+        epoch: Epoch,
+        notifications: &mut Notifications,
+    ) {
+        let Some(watch) = self.watches.get_mut(&id) else { return };
+        let cursor =
+            watch.snapshot.as_ref().map_or(Cursor::end_of(epoch, Seq(0)), |snapshot| snapshot.cursor);
+        let is_reported = |snapshot: &WatchSnapshot| snapshot.result.as_ref().is_err_and(is_access_timeout);
+        if !watch.snapshot.as_ref().is_some_and(is_reported) {
+            let snapshot =
+                watch.snapshot.insert(WatchSnapshot { result: Err(error), cursor, is_live: false });
+            let items = vec![(id, WatchItem::Snapshot(snapshot.clone()))];
+            notifications.push_back(Notification::Watches { live_cursor: None, items });
+        }
     }
 
     /// Returns the frame of the next watch that is due at `now`.

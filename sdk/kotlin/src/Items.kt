@@ -42,7 +42,7 @@ public sealed interface RoomItem<out Result, out Data> {
 /** A watched query's result at the end of record [seq]. */
 public class WatchSnapshot<out Result> internal constructor(
     private val lazyResult: Lazy<Result>,
-    /** What the query throws. It stays watched. */
+    /** What the query throws, or `overloaded` while its access function times out. It stays watched. */
     public val error: CurlewException?,
     public val seq: Long,
     /** Whether the result is being kept current, and reflects every mutation that this client has a reply to. */

@@ -154,6 +154,35 @@ fn an_overloaded_watch_is_sent_again_and_a_denied_one_ends() {
     assert_eq!(harness.take_frames(), [create_watch_frame(1, Some(5))]);
 }
 
+fn report_access_timeout(harness: &mut Harness, id: RequestId) {
+    let mut error = create_error_body(SystemCode::Overloaded);
+    error.message = "the access function failed with time_limit_exceeded: scripted".into();
+    harness.deliver_frame(ServerFrame::Unwatched { id, error });
+}
+
+#[test]
+fn an_access_timeout_is_reported_once_and_the_watch_is_sent_again() {
+    let mut harness = connect_with_watches();
+    let new_id = start_watch(&mut harness);
+    let first_log =
+        ["1: [1] stale at 5", "1: overloaded NotExecuted stale at 5", "3: overloaded NotExecuted stale at 0"];
+    for expected_log in [&first_log[..], &[]] {
+        harness.take_frames();
+        report_access_timeout(&mut harness, 1);
+        report_access_timeout(&mut harness, new_id);
+        assert_eq!(harness.take_log(), expected_log);
+        harness.advance_time(100);
+        let frames = harness.take_frames();
+        assert!([1, new_id].iter().all(|&id| frames.contains(&create_watch_frame(id, Some(5)))));
+    }
+    harness.deliver_frame(create_results(6, vec![]));
+    harness.deliver_frame(create_results(
+        7,
+        vec![create_whole_update(1, "[1]"), create_whole_update(new_id, "[]")],
+    ));
+    assert_eq!(harness.take_log(), ["1: [1] live at 7, 3: [] live at 7"]);
+}
+
 #[test]
 fn closing_ends_the_watches_and_reports_a_waiting_reply() {
     let mut harness = connect_with_watches();

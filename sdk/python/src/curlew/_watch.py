@@ -16,7 +16,8 @@ class WatchSnapshot(Generic[Result_co]):
     """A watched query's result at one position of the log.
 
     Attributes:
-        error: What the query throws at `seq`, or `None`. A query that throws stays watched.
+        error: What the query throws at `seq`, or `None`. A query that throws stays watched. So does one whose access
+            function times out, with the code `overloaded`.
         seq: The record at whose end the result holds.
         is_live: Whether the result is being kept current, and reflects every mutation that this client has a reply
             to. It is `False` while the client reconnects, the query is behind, or results arrive late.

@@ -43,7 +43,7 @@ export interface ErrorReport {
 
 export interface SnapshotReport {
   result?: unknown;
-  /** The code of what the query throws. */
+  /** The code of what the query throws, or `overloaded` while its access function times out. */
   error?: string;
   seq: number;
   isLive: boolean;

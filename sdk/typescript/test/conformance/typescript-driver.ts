@@ -56,8 +56,8 @@ export function startTypeScriptDriver(
         const { status, result, seq = 0, error } = query.getSnapshot();
         if (error === undefined) {
           emit({ type: "item", id, item: { result: writeValue(result), seq, isLive: status === "live" } });
-        } else if (error.outcome === "rejected") {
-          emit({ type: "item", id, item: { error: error.code, seq, isLive: true } });
+        } else if (error.outcome === "rejected" || error.code === "overloaded") {
+          emit({ type: "item", id, item: { error: error.code, seq, isLive: error.outcome === "rejected" } });
         } else {
           emitError(id, error);
         }

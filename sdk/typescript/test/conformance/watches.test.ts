@@ -1,10 +1,12 @@
 // Live queries on a real cluster. The clients of all languages live through each fault together.
 
+import { join } from "node:path";
 import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import {
   createRange,
   type DevCluster,
   LEDGER_APP_DIRECTORY,
+  REPOSITORY_DIRECTORY,
   startDevCluster,
   TEST_TIMEOUT_MS,
   WAIT_OPTIONS,
@@ -118,6 +120,31 @@ test.for(DRIVER_NAMES)("%s: a watch with an unknown name or wrong arguments ends
   await expect(
     client.sendRequest({ op: "watch", name: "listValues", args: { key: 1 } }),
   ).rejects.toMatchObject({ code: "invalid_arguments" });
+});
+
+test("a watch reports its access function's timeout, and recovers", async (context) => {
+  const cluster = await startDevCluster(
+    join(REPOSITORY_DIRECTORY, "sdk/typescript/test/app/access-timeout"),
+    1,
+  );
+  context.onTestFinished(() => cluster.stop());
+  for (const name of DRIVER_NAMES) {
+    const client = await TestedClient.start(name, cluster, context);
+    const snapshots: object[] = [];
+    client
+      .sendRequest({ op: "watch", name: "readGuarded", args: { key: client.key } }, (item) =>
+        snapshots.push(item),
+      )
+      .catch((error) => snapshots.push(error));
+    const waitForSnapshot = (expected: object) =>
+      vi.waitFor(() => expect(snapshots.at(-1), name).toMatchObject(expected), WAIT_OPTIONS);
+    for (const hasResult of [false, true]) {
+      if (hasResult) await client.callDirectly("setGrant", { isGranted: false });
+      await waitForSnapshot({ error: "overloaded", isLive: false });
+      await client.callDirectly("setGrant", { isGranted: true });
+      await waitForSnapshot({ result: 7, isLive: true });
+    }
+  }
 });
 
 test.concurrent.for(DRIVER_NAMES)(
