@@ -2,17 +2,16 @@
 //!
 //! The members stay undefined, because packages test for them before they use a fallback or install a polyfill.
 
-use oxc::allocator::{Allocator, ReplaceWith};
-use oxc::ast::ast::{CallExpression, Expression, LogicalOperator, NewExpression, Program};
-use oxc::ast::builder::AstBuilder;
+use oxc::allocator::Allocator;
+use oxc::ast::ast::{CallExpression, Expression, NewExpression, Program};
 use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
 use oxc::semantic::{Scoping, SemanticBuilder};
-use oxc::span::{GetSpan, SourceType};
+use oxc::span::SourceType;
 
 use crate::normalization::SpanSetter;
 
-/// The standard functions of `Intl` other than `DateTimeFormat`. None needs `Intl` as its receiver.
+/// The standard functions of `Intl` other than `DateTimeFormat`.
 const MISSING_MEMBERS: [&str; 11] = [
     "Collator",
     "DisplayNames",
@@ -27,7 +26,8 @@ const MISSING_MEMBERS: [&str; 11] = [
     "supportedValuesOf",
 ];
 
-/// Replaces each callee `Intl.member` of `program` with `Intl.member ?? function () { throw ... }`.
+/// Replaces each callee `Intl.member` of `program` with `(Intl.member ? Intl : { member: thrower }).member`, so that
+/// a polyfill keeps `Intl` as its receiver.
 pub(crate) fn guard_intl_calls<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
     if program.source_text.contains("Intl") {
         let scoping = SemanticBuilder::new().build(program).semantic.into_scoping();
@@ -51,21 +51,12 @@ impl<'a> CalleeGuard<'a> {
             && MISSING_MEMBERS.contains(&name)
         {
             let text = self.allocator.alloc_str(&format!(
-                "function () {{ throw new TypeError('Intl.{name} is not available, because there is no locale data'); }}"
+                "Intl.{name} ? Intl : {{ {name}: function () {{ throw new TypeError('Intl.{name} is not available, because there is no locale data'); }} }}"
             ));
             let parser = Parser::new(self.allocator, text, SourceType::mjs());
-            let mut fallback = parser.parse_expression().expect("the text is a function expression");
-            let (span, builder) = (callee.span(), AstBuilder::new(self.allocator));
-            SpanSetter(span).visit_expression(&mut fallback);
-            callee.replace_with(|callee| {
-                Expression::new_logical_expression(
-                    span,
-                    callee,
-                    LogicalOperator::Coalesce,
-                    fallback,
-                    &builder,
-                )
-            });
+            let mut receiver = parser.parse_expression().expect("the text is an expression");
+            SpanSetter(object.span).visit_expression(&mut receiver);
+            member.object = receiver;
         }
     }
 }

@@ -129,6 +129,7 @@ fn a_call_of_a_missing_member_of_intl_names_it() {
                 r#"["undefined",false,0]"#,
             ),
             ("(Intl.Locale = class { size = 2 }, new Intl.Locale().size)", "2"),
+            ("(Intl.Segmenter = function () { return this === Intl; }, Intl.Segmenter())", "true"),
             ("((Intl) => Intl.Locale())({ size: 3, Locale() { return this.size; } })", "3"),
         ],
     );
