@@ -46,9 +46,10 @@ pub fn write_cell(
             let elements =
                 elements.with_context(|| format!("expected {value_type}, got {}", quote_cell(text)))?;
             // A longer set has a space after each comma, which is invalid in an array.
+            let quoted_text = text.strip_prefix("{'").and_then(|rest| rest.strip_suffix("'}"));
             ensure!(
-                !(elements.len() == 1 && text.len() > 3 && text.starts_with("{'") && text.ends_with("'}")),
-                "{} may be a Python set, or a PostgreSQL array whose element has quotes; write it as a JSON array",
+                quoted_text.is_none_or(|quoted_text| quoted_text.contains('\'')),
+                "{} may be a Python set, or a PostgreSQL array whose elements have quotes; write it as a JSON array",
                 quote_cell(text)
             );
             msgpack::write_array_len(output, elements.len() as u32);

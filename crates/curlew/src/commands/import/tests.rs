@@ -303,6 +303,7 @@ async fn row_names_numbers_bytes_and_escapes_are_exact_or_refused() {
         (&grid, "value\n\"{{1,2},{3,4}}\"", &[], "[[[1,2],[3,4]]]"),
         (&list, "value\n{{a}}", &[], "line 2: value: expected"),
         (&list, "value\n{'a'}", &[], "line 2: value: \"{'a'}\" may be a Python set"),
+        (&list, "value\n\"{'a,b'}\"", &[], "line 2: value: \"{'a,b'}\" may be a Python set"),
         (&list, "value\n{o'clock}\n{'tis}\n\"{'a','b'}\"", &[], r#"[["o'clock"],["'tis"],["'a'","'b'"]]"#),
         (&list, "value\n{'a': 1}", &[], "line 2: value: expected"),
         (&string, "id\tvalue\n1\tC:\\new", &[], "line 2: value: a backslash may be an escape or text"),
