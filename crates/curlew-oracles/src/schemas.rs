@@ -1,12 +1,14 @@
 //! Type checking, the encodings of rows and keys, deploy planning, the stored catalog, and the dotenv format.
 
 use std::cmp::Ordering;
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use curlew_types::msgpack::{self, Reader, Token};
 use curlew_types::{
     Catalog, Dialect, Environment, Manifest, TableSchema, Type, check_payload, json, plan_deploy,
 };
+use rmpv::Value;
 
 use crate::values::read_reference_value;
 use crate::{bound_allocation, transcode_json};
@@ -39,6 +41,17 @@ fn get_jobs(catalog: &Catalog) -> &TableSchema {
     catalog.get_table("jobs").unwrap()
 }
 
+fn has_duplicate_key(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.iter().any(has_duplicate_key),
+        Value::Map(entries) => {
+            let keys = HashSet::<_>::from_iter(entries.iter().map(|(key, _)| key.as_str()));
+            keys.len() < entries.len() || entries.iter().any(|(_, item)| has_duplicate_key(item))
+        }
+        _ => false,
+    }
+}
+
 /// Checks that a normalized value is valid, is a fixed point, and survives a round trip through JSON.
 pub(crate) fn check_typed_value(bytes: &[u8]) -> bool {
     let check_dialect = |dialect| {
@@ -53,7 +66,8 @@ pub(crate) fn check_typed_value(bytes: &[u8]) -> bool {
             Ok(value) => assert_eq!(value.to_json(), Ok(text)),
             // Only the native dialect accepts a repeated key of a JSON value, which stored values can have.
             Err(error) => {
-                assert!(dialect == Dialect::Native && error.to_string().ends_with("a duplicate field"))
+                assert!(dialect == Dialect::Native && error.to_string().ends_with("a duplicate field"));
+                assert!(has_duplicate_key(&read_reference_value(&value.0).unwrap()), "{error}");
             }
         }
         true

@@ -182,8 +182,21 @@ fn demo_serves_a_dashboard_with_live_events_and_cleans_up() {
 
     let config: Value = serde_json::from_reader(request_file("config.json").send().unwrap()).unwrap();
     let dispatcher = Caller::new(config["urls"][4].as_str().unwrap()).with_token(config["token"].as_str());
-    let mut events = dispatcher.open_events("room=zone:0&room=zone:1&room=zone:2", &[]).unwrap();
-    assert_contains(&events.read_event("message").data["room"], "zone:");
+    // A busy machine can interrupt the demo's five nodes, which ends a stream with `unavailable`.
+    wait_until("a stream delivers an event", || {
+        let mut events = dispatcher.request_events("room=zone:0&room=zone:1&room=zone:2", &[]).unwrap();
+        ["joined", "message"].into_iter().all(|expected_kind| {
+            let (kind, event) = events.read_any_event();
+            if kind == "unavailable" {
+                return false;
+            }
+            assert_eq!(kind, expected_kind, "{event:?}");
+            if kind == "message" {
+                assert_contains(&event.data["room"], "zone:");
+            }
+            true
+        })
+    });
 
     assert!(demo.stop(Signal::TERM).success());
     assert!(!cluster_directory.exists());

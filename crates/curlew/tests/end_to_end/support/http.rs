@@ -141,10 +141,18 @@ impl EventStream {
     /// Returns the next event other than a heartbeat, which must be of `expected_kind`.
     #[track_caller]
     pub fn read_event(&mut self, expected_kind: &str) -> ServerSentEvent {
+        let (kind, event) = self.read_any_event();
+        assert_eq!(kind, expected_kind, "{event:?}");
+        event
+    }
+
+    /// Returns the next event other than a heartbeat, with its kind.
+    #[track_caller]
+    pub fn read_any_event(&mut self) -> (String, ServerSentEvent) {
         let deadline = Instant::now() + TIMEOUT;
         let (mut kind, mut event) = ("message".to_owned(), ServerSentEvent::default());
         loop {
-            assert!(Instant::now() < deadline, "timed out waiting for {expected_kind}");
+            assert!(Instant::now() < deadline, "timed out waiting for an event");
             let line = self.lines.next().expect("the stream has ended").unwrap();
             match line.split_once(':').map(|(field, value)| (field, value.trim_start())) {
                 Some(("event", value)) => kind = value.into(),
@@ -154,10 +162,7 @@ impl EventStream {
                 None if kind == "heartbeat" || event.data.is_null() => {
                     (kind, event) = ("message".into(), ServerSentEvent::default())
                 }
-                None => {
-                    assert_eq!(kind, expected_kind, "{event:?}");
-                    return event;
-                }
+                None => return (kind, event),
             }
         }
     }
