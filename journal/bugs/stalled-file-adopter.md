@@ -41,3 +41,12 @@ A listing read the directory's names, and then looked for each log. A slot that 
 process saw nothing to wait for. `ClientStore.open` could miss the saved state in the same way. A listing with a name that has no log is now repeated
 until two agree, which costs a second pass while such a directory exists. "a slot that is revoked during another client's scan is not overlooked" and
 its twin for `open` fail without that.
+
+## Waiting clients restarted each other's timeout
+
+An independent model tester of the listing froze an adopter, started three processes, and killed one. The other two waited up to 21 s in place of 5 s,
+and over 30 s in all 5 rounds with a delayed disk. Nothing was lost.
+
+Each scan locks the ended slot for a moment, and the other client then counts that slot as a blocker. All blockers had one timeout, which restarted
+whenever their set changed. Each blocker now has its own, and a client adopts once all have expired. The waits were then at most 6 s with the delayed
+disk. "another waiting client's scan of an ended slot does not restart a stalled adopter's timeout" fails without that.

@@ -52,8 +52,8 @@ export class OwnedSlot {
   private readonly revisionsAtOpen: Map<string, number>;
   /** Whether any slot had a mutation at `ClientStore.open`, or this client has lost one since. */
   private hasEarlierMutations: boolean;
-  /** What blocked the last scan, and since when that is unchanged. */
-  private blockage: { description: string; sinceMs: number } | undefined;
+  /** Maps each slot that blocked the last scan, with its count of adopted mutations, to when a scan first saw that count. */
+  private blockage: Map<string, number> | undefined;
   /** The request ids of the adopted mutations in the slot. */
   private readonly adoptedIds = new Set<number>();
   private readonly heldLocks = new Map<string, ReleaseLock>();
@@ -135,10 +135,11 @@ export class OwnedSlot {
     // The mutations of a slot that has vanished may be in one that `ids` lacks.
     const isComplete = !needsSlots || allSlots.length === ids.length;
     if (blockers.length > 0 || !isComplete) {
-      const description = blockers.map((slot) => `${slot.id} ${countAdopted(slot)}`).join();
-      if (this.blockage?.description !== description || !context.isConnected)
-        this.blockage = { description, sinceMs: getMonotonicMs() };
-      const isStalled = getMonotonicMs() - this.blockage.sinceMs >= STALLED_ADOPTER_TIMEOUT_MS;
+      // Each blocker has its own timeout, because another client's scan makes an ended slot a blocker for a moment.
+      const [nowMs, previous] = [getMonotonicMs(), context.isConnected ? this.blockage : undefined];
+      const descriptions = blockers.map((slot) => `${slot.id} ${countAdopted(slot)}`);
+      this.blockage = new Map(descriptions.map((text) => [text, previous?.get(text) ?? nowMs]));
+      const isStalled = nowMs - Math.max(...this.blockage.values()) >= STALLED_ADOPTER_TIMEOUT_MS;
       const delaysMutations =
         (context.isStarting && context.hasMutations) ||
         slots.some((slot) => hasEnded(slot) && slot.mutations.length > 0);

@@ -170,3 +170,30 @@ test.for(["scan", "open"])(
     expect(revocationIndex).toBeGreaterThan(1);
   },
 );
+
+test("another waiting client's scan of an ended slot does not restart a stalled adopter's timeout", async () => {
+  const storage = createStorage();
+  const [orphan, adopter] = [createSlot(storage), createSlot(storage)];
+  const [ended, later] = [createSlot(storage), createSlot(storage)];
+  const store = new FileStore(storage, "key");
+  await orphan.saveMutation(1, "orphaned");
+  await orphan.close();
+  await adopter.scanSlots();
+  await adopter.saveMutation(1, "stalled");
+  const [adopterId] = await store.listSlotIds();
+  await ended.saveMutation(1, "ended");
+  await ended.close();
+  const endedId = (await store.listSlotIds()).find((id) => id !== adopterId) ?? "";
+  await later.scanSlots();
+  await vi.advanceTimersByTimeAsync(4_000);
+  const releaseLock = await store.lockAdoption(endedId);
+  await later.scanSlots();
+  await vi.advanceTimersByTimeAsync(1_000);
+  // The lock's holder may be adopting that slot, and has its own timeout.
+  await later.scanSlots();
+  expect(later.slot).toMatchObject({ isBlocked: true, isAdopting: false });
+  await releaseLock?.();
+  await later.scanSlots();
+  expect(later.slot).toMatchObject({ isBlocked: false, isAdopting: true });
+  await Promise.all([adopter.close(), later.close()]);
+});
