@@ -28,7 +28,7 @@ def upgraded_cluster(tmp_path: Path) -> Iterator[Cluster]:
         archive.extractall(tmp_path, filter="data")
     with run_nodes(Cluster(tmp_path, 1)) as cluster:
         wait_until(lambda: "copied files" in cluster.try_command("status").stdout, "the node has read its files")
-        cluster.run_command("recover", "--accept-data-loss")
+        cluster.run_command("recover", "--accept-data-loss", "--latest-copies")
         wait_for_nodes(cluster)
         cluster.run_command("upgrade", "finalize")
         yield cluster

@@ -124,11 +124,12 @@ pub(crate) fn start_recovered_epoch(node: &mut Node, plan: RecoveryPlan) {
     let (logged, last) = (group.get_log_end_membership(), group.get_log().get_last());
     context.peers.forget_foreign_reports();
     // The recovery commits the whole log. Its last configuration may have been acknowledged, although no node has
-    // recorded that it committed. With logs missing, this node's removal is dropped, since it may be the only one left.
+    // recorded that it committed. With members missing, this node's removal is dropped, since it may be the only one left.
     let (newest, name) = (context.peers.get_newest(), &context.config.name);
+    let awaits_every_member = logged.members.keys().all(|member| plan.awaited_names.contains(member));
     let is_log_ahead = logged.history == newest.history
         && logged.position > newest.position
-        && (logged.members.contains_key(name) || !plan.may_lose_records);
+        && (logged.members.contains_key(name) || !plan.may_lose_records || awaits_every_member);
     let mut membership = Membership::clone(if is_log_ahead { logged } else { newest });
     // A removed bootstrap node stays in `removed_names`, so a leader removes it again once the others vote.
     membership.members.entry(name.clone()).or_insert(Member::new(context.config.peers[name].clone(), 0));

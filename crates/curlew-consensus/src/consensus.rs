@@ -509,6 +509,7 @@ impl Consensus {
     /// Starts a new epoch from the newest log among the members that are not `lost`, or among those in the epoch of
     /// `from`. **Committed entries that only the others hold are lost.** It succeeds when the first entry is durable.
     /// Unless `skip_damaged`, it is refused while a member's damaged files hold entries that this log lacks.
+    /// Unless `latest_copies`, copied files count as logs that may lack entries.
     pub fn recover(
         &mut self,
         now: Duration,
@@ -516,8 +517,10 @@ impl Consensus {
         lost: Vec<NodeName>,
         from: Option<NodeName>,
         skip_damaged: bool,
+        latest_copies: bool,
     ) {
-        self.start_operation(now, id, Request::Recover(Box::new(Recovery::new(lost, from, skip_damaged))));
+        let recovery = Recovery::new(lost, from, skip_damaged, latest_copies);
+        self.start_operation(now, id, Request::Recover(Box::new(recovery)));
     }
 
     fn start_operation(&mut self, now: Duration, id: u64, request: Request) {

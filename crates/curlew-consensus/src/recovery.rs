@@ -21,6 +21,7 @@ pub(crate) struct Recovery {
     lost_names: BTreeSet<NodeName>,
     source_name: Option<NodeName>,
     skips_damaged: bool,
+    trusts_copies: bool,
     phase: Phase,
     report: RecoverReport,
 }
@@ -102,12 +103,12 @@ impl<'a> ProbeRound<'a> {
     }
 
     /// Returns whether every member answers, and the logs that are complete are a quorum. The newest
-    /// of them then holds every committed entry, unless the copies are old.
-    pub fn has_complete_logs(&self, history: History) -> bool {
+    /// of them then holds every committed entry, unless `trusts_copies` counts copies that are old.
+    pub fn has_complete_logs(&self, history: History, trusts_copies: bool) -> bool {
         let Some(membership) = self.memberships.get(&history) else { return false };
         membership.get_ids().all(|(_, name)| self.reports.contains_key(name))
             && self.has_quorum(membership, |report| {
-                report.condition.has_valid_id() || report.condition == Condition::Copied
+                report.condition.has_valid_id() || (trusts_copies && report.condition == Condition::Copied)
             })
     }
 
@@ -183,7 +184,8 @@ impl<'a> ProbeRound<'a> {
         };
         let chosen = logs.iter().filter(|(_, report)| is_candidate(report)).max_by_key(|(_, report)| {
             let (history, last) = report.log_end;
-            let last_needed = if self.has_complete_logs(history) { last } else { report.last_significant };
+            let last_needed =
+                if self.has_complete_logs(history, true) { last } else { report.last_significant };
             (history.recovery_count, report.is_forked == is_source_forked, last_needed, last)
         });
         let describe_log = |(name, report): &(&NodeName, &Report)| {
@@ -199,11 +201,17 @@ impl<'a> ProbeRound<'a> {
 }
 
 impl Recovery {
-    pub fn new(lost_names: Vec<NodeName>, source_name: Option<NodeName>, skips_damaged: bool) -> Self {
+    pub fn new(
+        lost_names: Vec<NodeName>,
+        source_name: Option<NodeName>,
+        skips_damaged: bool,
+        trusts_copies: bool,
+    ) -> Self {
         Self {
             lost_names: lost_names.into_iter().collect(),
             source_name,
             skips_damaged,
+            trusts_copies,
             phase: Phase::Probing,
             report: RecoverReport::default(),
         }
@@ -262,6 +270,7 @@ impl Recovery {
             None => Ok(Some(Vec::new())),
             Some(report) if report.log_end.0 == plan.history && report.is_participating() => {
                 self.report.last_seq = report.forks.last().and_then(|fork| fork.last_seq).map(Seq);
+                self.report.may_lack_records = plan.may_lose_records;
                 let first_seq = report.first_unconfirmed_seq.filter(|_| plan.may_lose_records);
                 self.report.confirmed_end = first_seq.map(|seq| Cursor {
                     branch: None,
@@ -361,7 +370,7 @@ impl Recovery {
             may_lose_records: !self.lost_names.is_empty()
                 || abandons_epoch
                 || !sealed.list_newer_damaged_logs(kept).is_empty()
-                || !sealed.has_complete_logs(kept.log_end.0)
+                || !sealed.has_complete_logs(kept.log_end.0, self.trusts_copies)
                 || !sealed.list_logs().iter().all(|(_, other)| is_kept(other)),
         };
         Ok(Phase::Starting { chosen: chosen.clone(), plan })

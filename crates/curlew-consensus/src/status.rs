@@ -206,9 +206,9 @@ fn explain_missing_majority(node: &Node) -> String {
         Ok(_) if peers.get_newest().is_forming() && peers.get_newest_age() < FIRST_ANSWER_TIMEOUT => {
             "waiting for the members of a new epoch".to_owned()
         }
-        Ok(_) if round.has_complete_logs(peers.get_newest().history) => format!(
+        Ok(_) if round.has_complete_logs(peers.get_newest().history, true) => format!(
             "a majority runs on copied files, which may be old; if they are the latest files of every member, \
-             run `{RECOVER_COMMAND}`"
+             add `--latest-copies` when you run `{RECOVER_COMMAND}`"
         ),
         Ok(_) => format!("a majority has lost data; run `{RECOVER_COMMAND}`"),
         Err(error) => error.to_string(),

@@ -145,7 +145,7 @@ impl LocalCluster {
                             .is_some_and(|detail| detail.contains(COPIED_MAJORITY_DETAIL))
                 })
             {
-                Some(&["recover", "--accept-data-loss"])
+                Some(&["recover", "--accept-data-loss", "--latest-copies"])
             } else {
                 statuses.iter().flatten().any(|status| status.ready).then_some(&[])
             }

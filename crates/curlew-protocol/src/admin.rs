@@ -93,6 +93,9 @@ pub enum AdminRequest {
         /// Whether to continue although a member's damaged files hold records that the chosen log lacks.
         #[serde(default)]
         skip_damaged: bool,
+        /// Whether the members' copied files are known to be their latest, so that they lose no record.
+        #[serde(default)]
+        latest_copies: bool,
     },
     /// A step of `curlew backup`.
     Backup(BackupRequest),
@@ -188,6 +191,9 @@ pub struct RecoverReport {
     pub confirmed_end: Option<Cursor>,
     /// The replicas that became voters, because no voter was left.
     pub promoted: Vec<NodeName>,
+    /// Whether the new epoch may lack acknowledged records. It then skips serial keys and pauses every action.
+    #[serde(default)]
+    pub may_lack_records: bool,
 }
 
 /// The response to [`AdminRequest::Verify`].

@@ -170,6 +170,7 @@ async fn clock_skew_costs_one_attempt_even_after_a_lost_response() {
                     lost: Vec::new(),
                     from: None,
                     skip_damaged: false,
+                    latest_copies: false,
                 })
                 .await
                 .unwrap();
@@ -259,6 +260,7 @@ async fn admin_change_is_not_resent_after_a_lost_response() {
             lost: Vec::new(),
             from: None,
             skip_damaged: false,
+            latest_copies: false,
         })
         .await;
     assert!(matches!(result, Err(HttpError::NoResponse { .. })), "{result:?}");
@@ -276,7 +278,12 @@ async fn admin_request_passes_over_a_frozen_endpoint() {
     tokio::join!(
         send_request(AdminRequest::ReadLog { from: None, epoch: None, tables: Vec::new() }),
         send_request(AdminRequest::Verify {}),
-        send_request(AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false })
+        send_request(AdminRequest::Recover {
+            lost: Vec::new(),
+            from: None,
+            skip_damaged: false,
+            latest_copies: false
+        })
     );
 }
 

@@ -19,7 +19,7 @@ pub fn send_recovery(
 ) -> u64 {
     let lost = lost.iter().copied().map(get_name).collect();
     cluster.start_admin(index, |consensus, now, id| {
-        consensus.recover(now, id, lost, from.map(get_name), skip_damaged)
+        consensus.recover(now, id, lost, from.map(get_name), skip_damaged, false)
     })
 }
 

@@ -482,7 +482,9 @@ fn recovered_node_repairs_a_damaged_log_without_an_operator() {
     let (mut cluster, nodes @ [a, ..]) = start_cluster::<3>();
     compact_everywhere(&mut cluster);
     nodes.into_iter().for_each(|index| move_to_new_disk(&mut cluster, index));
-    assert_eq!(run_recovery(&mut cluster, a, &[]), Ok(()));
+    let id = cluster
+        .start_admin(a, |consensus, now, id| consensus.recover(now, id, Vec::new(), None, false, true));
+    assert_eq!(cluster.wait_for_admin(id), Ok(()));
     cluster.wait_until_converged();
     assert_eq!(cluster.get_status(a).membership.count_lossy_recoveries(), 0);
     cluster.run_for(seconds(1));

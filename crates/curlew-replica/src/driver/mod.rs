@@ -137,6 +137,8 @@ pub enum AdminOperation {
         from: Option<NodeName>,
         /// Whether to give up the records that only damaged files hold.
         skip_damaged: bool,
+        /// Whether copied files count as complete.
+        latest_copies: bool,
     },
 }
 
@@ -253,8 +255,8 @@ impl Driver {
             AdminOperation::TransferLeader(name) => self.consensus.transfer_leadership(now, id, name),
             AdminOperation::RemoveMember(name) => self.consensus.remove_member(now, id, name),
             AdminOperation::ReadmitMember(name) => self.consensus.readmit_member(now, id, name),
-            AdminOperation::Recover { lost, from, skip_damaged } => {
-                self.consensus.recover(now, id, lost, from, skip_damaged)
+            AdminOperation::Recover { lost, from, skip_damaged, latest_copies } => {
+                self.consensus.recover(now, id, lost, from, skip_damaged, latest_copies)
             }
         }
     }

@@ -243,8 +243,8 @@ impl Router {
             AdminRequest::TransferLeader { name } => AdminOperation::TransferLeader(name),
             AdminRequest::RemoveMember { name } => AdminOperation::RemoveMember(name),
             AdminRequest::ReadmitMember { name } => AdminOperation::ReadmitMember(name),
-            AdminRequest::Recover { lost, from, skip_damaged } => {
-                AdminOperation::Recover { lost, from, skip_damaged }
+            AdminRequest::Recover { lost, from, skip_damaged, latest_copies } => {
+                AdminOperation::Recover { lost, from, skip_damaged, latest_copies }
             }
             AdminRequest::ReadLog { from, epoch, tables } => {
                 let kind =

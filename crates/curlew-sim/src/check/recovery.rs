@@ -189,7 +189,9 @@ impl World {
         let effect =
             format!("P1: the epoch {epoch} starts without {lost_hosts:?}, and without {abandoned_record:?}");
         self.checker.recovery.commands.require_cause(effect, |command| {
-            let AdminRequest::Recover { lost, from, skip_damaged } = &command.request else { return false };
+            let AdminRequest::Recover { lost, from, skip_damaged, .. } = &command.request else {
+                return false;
+            };
             lost_hosts.iter().all(|&host| lost.iter().any(|name| parse_host(name) == host))
                 && (abandoned_record.is_none() || from.is_some() || *skip_damaged)
         });

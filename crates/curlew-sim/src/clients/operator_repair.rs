@@ -80,11 +80,17 @@ impl Repair {
         let (gateway, other) = (world.random.draw_item(&self.hosts), world.random.draw_item(&self.hosts));
         let request = match world.random.random_range(0..4) {
             0 => AdminRequest::ReadmitMember { name: world.servers[other].name.clone() },
-            1 => AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+            1 => AdminRequest::Recover {
+                lost: Vec::new(),
+                from: None,
+                skip_damaged: false,
+                latest_copies: false,
+            },
             _ => AdminRequest::Recover {
                 lost: self.list_lost_names(world, gateway),
                 from: None,
                 skip_damaged: false,
+                latest_copies: false,
             },
         };
         world.send_disruptive_request(gateway, request, |_, _| {});
@@ -127,7 +133,10 @@ impl Repair {
             if self.refusal.is_empty() && world.random.random_bool(0.2) {
                 lost.clear();
             }
-            Some((host, AdminRequest::Recover { lost, from, skip_damaged: self.skips_damaged }))
+            Some((
+                host,
+                AdminRequest::Recover { lost, from, skip_damaged: self.skips_damaged, latest_copies: false },
+            ))
         } else if reason.contains("curlew member readmit") {
             let gateway = if world.random.random() { host } else { world.random.draw_item(&self.hosts) };
             Some((gateway, AdminRequest::ReadmitMember { name: world.servers[host].name.clone() }))

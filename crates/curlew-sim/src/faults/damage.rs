@@ -261,7 +261,12 @@ impl World {
             }
             world.send_admin_request(
                 gateway,
-                AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+                AdminRequest::Recover {
+                    lost: Vec::new(),
+                    from: None,
+                    skip_damaged: false,
+                    latest_copies: false,
+                },
                 |world, result| {
                     if result.is_none_or(|result| result.is_err() && !world.are_members_ready()) {
                         world.recover_when_all_answer();

@@ -104,7 +104,8 @@ fn recover_with_holder(world: &mut World) -> bool {
     let (lost, mut skip_damaged) = (vec![world.servers[WIPED].name.clone()], false);
     loop {
         world.run_for(ms(5000));
-        let request = AdminRequest::Recover { lost: lost.clone(), from: None, skip_damaged };
+        let request =
+            AdminRequest::Recover { lost: lost.clone(), from: None, skip_damaged, latest_copies: false };
         let Err(error) = world.try_admin_request(BEHIND, request).unwrap() else { return skip_damaged };
         if error.message.contains("--skip-damaged") {
             assert!(!skip_damaged && error.message.contains("the damaged files of n0"), "{error}");

@@ -20,7 +20,7 @@ fn a_recovery_of_copies_survives_a_power_loss_after_its_reply() {
         members.into_iter().for_each(|host| world.slow_threads(host, &[ThreadKind::LogWriter], ms(5000)));
         world.send_admin_request(
             members[0],
-            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false, latest_copies: false },
             move |world, result| {
                 assert!(result.unwrap().is_ok());
                 members.into_iter().for_each(|host| world.restart_process(host, Exit::PowerLoss, ms(1)));

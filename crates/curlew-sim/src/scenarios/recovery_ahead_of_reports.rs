@@ -24,7 +24,7 @@ fn the_founder_waits_for_the_members_that_answered_the_operator() {
         let old_cursor = world.checker.newest_cursor;
         world.send_admin_request(
             asked,
-            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false, latest_copies: false },
             |_, result| assert!(result.unwrap().is_ok()),
         );
         for _ in 0..5000 {
@@ -60,7 +60,7 @@ fn a_pause_of_the_asked_node_makes_no_member_count_as_lost() {
         world.close_routes(&answers, Closure::Hold);
         world.send_admin_request(
             members[0],
-            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false, latest_copies: false },
             |_, _| {},
         );
         world.run_for(ms(20));

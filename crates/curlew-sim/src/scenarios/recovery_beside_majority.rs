@@ -29,6 +29,7 @@ fn create_recover_request(world: &World, lost: &[HostId]) -> AdminRequest {
         lost: lost.iter().map(|&host| world.servers[host].name.clone()).collect(),
         from: None,
         skip_damaged: false,
+        latest_copies: false,
     }
 }
 

@@ -14,7 +14,10 @@ pub(super) fn recover_on(world: &mut World, host: HostId) {
     let others = world.faults.members.iter().filter(|member| **member != host);
     let lost = others.map(|&member| world.servers[member].name.clone()).collect();
     world
-        .try_admin_request(host, AdminRequest::Recover { lost, from: None, skip_damaged: false })
+        .try_admin_request(
+            host,
+            AdminRequest::Recover { lost, from: None, skip_damaged: false, latest_copies: false },
+        )
         .unwrap()
         .unwrap();
     world.wait_until("the recovery has ended", |world| world.servers[host].is_ready());
@@ -64,6 +67,7 @@ fn rival_epochs_seal_each_other_and_replace_nothing_until_the_operator_chooses()
             lost: Vec::new(),
             from: Some(world.servers[founder].name.clone()),
             skip_damaged: false,
+            latest_copies: false,
         };
         world.try_admin_request(rival, request).unwrap().unwrap();
         world.wait_until("every member is ready", |world| world.are_members_ready());

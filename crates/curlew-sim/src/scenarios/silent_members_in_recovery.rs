@@ -32,7 +32,7 @@ fn check_recovery(uptime_ms: u64, silent_count: usize, delay_ms: u64) {
         silence(world, leader);
         world.send_admin_request(
             behind,
-            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+            AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false, latest_copies: false },
             |world, result| {
                 if result.is_none_or(|result| result.is_err()) {
                     world.recover_when_all_answer();

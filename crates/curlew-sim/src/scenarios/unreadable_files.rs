@@ -101,7 +101,7 @@ fn check_restart_is_advised(world: &mut World) {
     }
     world.send_admin_request(
         0,
-        AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false },
+        AdminRequest::Recover { lost: Vec::new(), from: None, skip_damaged: false, latest_copies: false },
         move |_, result| {
             let message = result.unwrap().unwrap_err().message;
             assert!(message.contains(advice), "{message}");

@@ -9,7 +9,7 @@ use super::call::call_builtin;
 use crate::connection::ConnectionOptions;
 use crate::output::{print_notice, print_result};
 
-/// What `restore` and `recover --lost` say.
+/// What `restore` says, and a `recover` that may have lost records.
 pub const PAUSED_ACTIONS_NOTICE: &str = "If the application has actions, they are paused. Run `curlew resume` if this cluster is to send their requests.";
 
 #[derive(clap::Args)]

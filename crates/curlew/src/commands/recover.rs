@@ -48,6 +48,9 @@ pub struct Options {
     /// Continue without the records that only a member's damaged files hold
     #[arg(long)]
     skip_damaged: bool,
+    /// Confirm that copied data directories are the latest, so that no serial key is skipped and no action is paused
+    #[arg(long)]
+    latest_copies: bool,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -66,6 +69,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             lost: options.lost,
             from: options.from,
             skip_damaged: options.skip_damaged,
+            latest_copies: options.latest_copies,
         })
         .await?;
     if !lost_names.is_empty() {
@@ -73,6 +77,9 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
             "The cluster keeps fewer copies until these members rejoin: {lost_names}. Start each on an empty \
              directory, or start it on its own data and run `curlew member readmit NAME`."
         ));
+    }
+    // A node of release 0.4.0 does not set `may_lack_records`.
+    if report.may_lack_records || !lost_names.is_empty() {
         print_notice(super::pause::PAUSED_ACTIONS_NOTICE);
     }
     print_result("recovery has started a new epoch")?;

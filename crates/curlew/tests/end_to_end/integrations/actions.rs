@@ -163,6 +163,29 @@ fn a_recovery_with_lost_members_pauses_actions() {
 }
 
 #[test]
+fn a_recovery_from_copies_pauses_actions_and_says_so_unless_they_are_the_latest() {
+    for flags in [&[][..], &["--latest-copies"]] {
+        let (mut cluster, _) = start_application(1, &[]);
+        let directory = cluster.data_directory(0);
+        let original_directory = directory.with_extension("original");
+        cluster.nodes_mut()[0].terminate(TIMEOUT).unwrap();
+        std::fs::rename(&directory, &original_directory).unwrap();
+        crate::stored_formats::copy_files(&original_directory, &directory);
+        cluster.nodes_mut()[0].start().unwrap();
+        cluster
+            .wait_for_statuses("the node to detect its copy", |statuses| {
+                statuses[0].as_ref()?.detail.as_ref()?.contains("--latest-copies").then_some(())
+            })
+            .unwrap();
+        let mut command = crate::commands::create_admin_command(&cluster, &["recover", "--accept-data-loss"]);
+        let notices = String::from_utf8(command.args(flags).output().unwrap().stderr).unwrap();
+        cluster.wait_until_ready().unwrap();
+        assert_eq!(run_command(&cluster, &["pause", "--list"]).contains("sendBounded"), flags.is_empty());
+        assert_eq!(notices.contains("`curlew resume`"), flags.is_empty(), "{notices}");
+    }
+}
+
+#[test]
 fn concurrency_alone_leaves_slots_to_other_origins() {
     let ((_cluster, admin), slow, fast) = (start_application(1, &[]), Origin::start(), Origin::start());
     for (origin, topic) in [(&slow, "slow"), (&fast, "fast")] {
