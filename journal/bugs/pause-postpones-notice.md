@@ -25,3 +25,13 @@ Ignoring every status that follows a pause was rejected: nodes that had run thro
 **Cost.** A link that delivers a status over 250 ms late, and then nothing, also brings the notice forward, to no less than 300 ms after that status.
 
 **Test.** `statuses_that_waited_through_a_pause_do_not_postpone_the_notice_of_silent_nodes`. Pauses of 0.5 to 1.8 s of a gateway, of a node and of all processes disconnected no listener of a healthy cluster.
+
+## A pause of over 1.6 s (open)
+
+The promise of 2 s makes no exception for pauses. If the nodes fall silent as such a pause begins, the notice comes 1.5 s after its end.
+
+**Attempt.** The deadline of 1.9 s was kept across every pause. The notice then came in time after pauses of 1.7 and 1.9 s, but `listeners_stay_if_their_node_is_heard_soon_after_a_pause_of_any_length` failed at 1.7 s:
+the gateway disconnected its listeners although its node answered 190 ms after the pause. Each long pause of a gateway could so make all of its clients reconnect, on a machine that is overloaded already. The change was undone.
+It would not keep the promise either, because a process that is paused for over 2 s tells nobody.
+
+**Test.** `listeners_are_told_of_silent_nodes_within_2_s_across_a_long_pause` is expected to fail.

@@ -18,3 +18,6 @@ If it was predicted to be large and there is no bandwidth, it is undone and defe
 **Tests.** In `curlew-replica`, `a_fast_task_keeps_its_order_after_slow_tasks_of_its_declaration` and `only_a_large_task_waits_for_bandwidth_after_a_large_task_of_its_declaration`.
 
 **Open.** While a slow or large task of the declaration is deferred, a fast one can still be deferred behind it and overtaken. `a_fast_task_keeps_its_order_while_a_slow_task_of_its_declaration_runs` is expected to fail.
+
+**Attempt.** Every task got a trial while its declaration had budget, also beside a deferred one. That test then passed, but `a_backlog_of_slow_tasks_stays_in_the_state_and_delays_no_other_task` failed: a backlog of 60
+had 13 runs on the executor's thread in place of 3. A backlog so spends the whole budget, after which a fast task is [overtaken anyway](lone-slow-task-blocks-writes.md), even if the backlog has ended. The change was undone.

@@ -158,6 +158,21 @@ fn listeners_are_told_of_silent_nodes_within_2_s_across_a_pause() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a pause of over 1.6 s postpones the notice of silent nodes")]
+fn listeners_are_told_of_silent_nodes_within_2_s_across_a_long_pause() {
+    for pause_ms in [1_700, 1_900] {
+        let mut simulation = pause_beside_silent_node(pause_ms);
+        let timely_notices = simulation.read_transcript(0, 2_000 - pause_ms);
+        let notices = [timely_notices.clone(), simulation.read_transcript(0, 1_600)].concat();
+        assert_eq!(notices, ["unavailable unreachable"], "a pause of {pause_ms} ms");
+        assert_eq!(
+            timely_notices, notices,
+            "known issue: a pause of over 1.6 s postpones the notice of silent nodes"
+        );
+    }
+}
+
+#[test]
 fn listeners_stay_if_their_node_is_heard_soon_after_a_pause_of_any_length() {
     for pause_ms in (0..=4_000).step_by(100) {
         let mut simulation = pause_beside_silent_node(pause_ms);
