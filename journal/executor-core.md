@@ -46,6 +46,7 @@ All eight runs passed the short run's criteria. The last three with the reservat
 
 The thread that reads a link searches each mutation's session, which took 15% of it on the 8-core nodes. 8d6136f5 overlaps the cache misses of a batch's searches.
 With three nodes, and so only 50,000 sessions, those threads went from 0.57 and 0.58 cores to 0.55, 0.56 and 0.55. That is within the noise, and more sessions were not compared.
+The change was undone, because [a crash in it named no call](bugs/crash-repeated-on-next-node.md#the-search-for-a-calls-outcome).
 
 ## Results with five nodes
 

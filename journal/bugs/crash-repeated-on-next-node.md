@@ -59,12 +59,14 @@ HTTP call under that id. It costs 24 bytes for each pending call, and one more l
 ## The search for a call's outcome
 
 A model review of the journal noted that this search had no id since it was batched, and that it preceded the check for blame. Giving it the call's id would not help, because a blamed call is searched in order to record its failure.
-So the search has an id of its own, and the executor refuses such a call on arrival, with the outcome `unknown`. A batch's search cannot name one call. Its crash blames the batch, and while anything is blamed the nodes search
-for each call alone, which is slower. So a call that arrives alone stops one node, and one in a batch two. No trigger is known. Test: `a_call_whose_search_is_blamed_is_refused_without_a_search`.
+So the search has an id of its own, and the executor refuses such a call on arrival, with the outcome `unknown`. No trigger is known. Test: `a_call_whose_search_is_blamed_is_refused_without_a_search`.
+
+A batch's search interleaved its calls, so its crash named none of them, and the retry stopped a second node. Blaming the whole batch would refuse innocent calls, and their sessions, for ten minutes. Each call is now searched alone.
+That undoes an optimization whose [measured gain](../executor-core.md#searching-sessions-together) was within the noise. The cost was not measured again.
+Test: `a_call_is_not_searched_again_after_a_crash_in_the_search_of_its_batch`. Its expected-to-fail form blamed the batch's id, which no longer exists. It now blames the id that is running during one call's search.
 
 ## Open
 
-- **A crash in a batch's search** stops a second node. Test: `a_call_is_not_searched_again_after_a_crash_in_the_search_of_its_batch`.
 - **The applier cannot be fixed by blame.** A record is applied only after it has committed, so its caller may have been answered, and later records were computed on top of it. A node that skips it has lost a
   committed write and has another state than a node that applied it. A node that refuses to go on has stopped. Applying on one node before the commit would need a second copy of the state to roll back to, and would put the
   apply into every write's latency. Test: `a_crash_in_the_applier_names_its_work`.

@@ -90,21 +90,24 @@ impl Mutation {
 
     /// Runs [`Self::prepare_execution`] for each of `mutations` that is not in `blamed_work`.
     pub(crate) fn prepare_batch(mutations: &mut [Self], version: &Version, blamed_work: &BlamedWork) {
-        let search_outcomes = |calls: &[Self]| {
-            version.prepare_admissions(calls.iter().map(|call| (call.auth.subject.as_deref(), &call.call_id)))
-        };
-        // After any crash, each call is searched under its own id.
-        let is_batched = mutations.len() > 1 && blamed_work.is_empty();
-        let admissions = is_batched.then(|| WorkId::BATCH_SEARCH.run_work(|| search_outcomes(mutations)));
-        let mut admissions = admissions.into_iter().flatten();
         for mutation in mutations {
-            let work_id = WorkId::from_call(mutation);
-            if !blamed_work.contains(|| work_id) && !blamed_work.contains(|| work_id.to_search_id()) {
-                let search_alone = || search_outcomes(std::slice::from_ref(mutation)).remove(0);
-                let admission =
-                    admissions.next().unwrap_or_else(|| work_id.to_search_id().run_work(search_alone));
-                work_id.run_work(|| mutation.prepare_with_admission(version, admission));
-            }
+            mutation.prepare_unless_blamed(version, blamed_work, Version::prepare_admission);
+        }
+    }
+
+    /// Runs `search_outcome` and the check of the arguments under separate ids, so that a crash names this call.
+    pub(crate) fn prepare_unless_blamed(
+        &mut self,
+        version: &Version,
+        blamed_work: &BlamedWork,
+        search_outcome: impl FnOnce(&Version, Option<&str>, &CallId) -> PreparedAdmission,
+    ) {
+        let work_id = WorkId::from_call(self);
+        let search_id = work_id.to_search_id();
+        if !blamed_work.contains(|| work_id) && !blamed_work.contains(|| search_id) {
+            let admission =
+                search_id.run_work(|| search_outcome(version, self.auth.subject.as_deref(), &self.call_id));
+            work_id.run_work(|| self.prepare_with_admission(version, admission));
         }
     }
 

@@ -25,9 +25,6 @@ thread_local! {
 pub struct WorkId(pub u64);
 
 impl WorkId {
-    /// The search for the stored outcomes of several calls at once, which cannot tell in which of them it crashed.
-    pub(crate) const BATCH_SEARCH: Self = Self(0);
-
     /// Returns the id of the search for this call's stored outcome. Unlike a blamed call, one whose search is blamed
     /// cannot even get the record of a failure.
     pub(crate) fn to_search_id(self) -> Self {

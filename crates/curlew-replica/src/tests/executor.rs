@@ -270,14 +270,23 @@ fn a_call_whose_search_is_blamed_is_refused_without_a_search() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a crash in a batch's search blames none of its calls")]
 fn a_call_is_not_searched_again_after_a_crash_in_the_search_of_its_batch() {
-    let (mut calls, mut blamed_work) =
-        ([1, 2].map(|id| create_call("noop", id)), crate::BlamedWork::default());
-    blamed_work.insert(Duration::ZERO, WorkId::BATCH_SEARCH);
-    crate::Mutation::prepare_batch(&mut calls, &create_state().publish(), &blamed_work);
-    let is_any_spared = calls.iter().any(|call| call.preparation.is_none());
-    assert!(is_any_spared, "known issue: a crash in a batch's search blames none of its calls");
+    let (version, mut blamed_work) = (create_state().publish(), crate::BlamedWork::default());
+    let create_batch = || [1, 2, 3].map(|id| create_call("noop", id));
+    let mut crashed_id = None;
+    for mut call in create_batch() {
+        call.prepare_unless_blamed(&version, &blamed_work, |version, subject, call_id| {
+            if *call_id == CallId::Generated(2) {
+                crashed_id = WorkId::get_running();
+            }
+            version.prepare_admission(subject, call_id)
+        });
+    }
+    blamed_work.insert(Duration::ZERO, crashed_id.expect("the search has an id"));
+    let mut calls = create_batch();
+    crate::Mutation::prepare_batch(&mut calls, &version, &blamed_work);
+    assert_eq!(calls.each_ref().map(|call| call.preparation.is_some()), [true, false, true]);
+    assert_eq!(crashed_id, Some(WorkId::from_call(&calls[1]).to_search_id()));
 }
 
 #[test]

@@ -118,17 +118,7 @@ impl RootIndex {
 }
 
 fn read_root(store: &impl ReadStore, root_key: &[u8], call_id: &CallId) -> Option<Root> {
-    decode_root(store, root_key, store.get(OUTCOMES_TREE, root_key), call_id)
-}
-
-/// `value` is what `store` has at `root_key`.
-fn decode_root(
-    store: &impl ReadStore,
-    root_key: &[u8],
-    value: Option<&[u8]>,
-    call_id: &CallId,
-) -> Option<Root> {
-    let Some(value) = value else {
+    let Some(value) = store.get(OUTCOMES_TREE, root_key) else {
         return used_keys::has_fingerprint(store, root_key).then(Root::default);
     };
     Some(match call_id {
@@ -138,20 +128,10 @@ fn decode_root(
 }
 
 impl Version {
-    /// Makes the search of [`Overlay::admit_prepared_call`] in advance, for each subject and id of `calls`. The
-    /// searches' cache misses overlap.
-    pub fn prepare_admissions<'a>(
-        &self,
-        calls: impl Iterator<Item = (Option<&'a str>, &'a CallId)> + Clone,
-    ) -> Vec<PreparedAdmission> {
-        let (store, epoch, version_seq) = (self.store(), self.epoch(), self.seq());
-        let keys = Vec::from_iter(calls.clone().map(|(subject, call_id)| build_root_key(subject, call_id)));
-        let values = store.get_many(OUTCOMES_TREE, &Vec::from_iter(keys.iter().map(|key| &key[..])));
-        Vec::from_iter(calls.zip(&keys).zip(values).map(|(((_, call_id), key), value)| PreparedAdmission {
-            epoch,
-            version_seq,
-            root: decode_root(store, key, value, call_id),
-        }))
+    /// Makes the search of [`Overlay::admit_prepared_call`] in advance.
+    pub fn prepare_admission(&self, subject: Option<&str>, call_id: &CallId) -> PreparedAdmission {
+        let root = read_root(self.store(), &build_root_key(subject, call_id), call_id);
+        PreparedAdmission { epoch: self.epoch(), version_seq: self.seq(), root }
     }
 }
 

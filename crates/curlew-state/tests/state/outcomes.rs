@@ -64,9 +64,7 @@ fn admission_prepared_on_any_version_decides_as_the_overlay_does() {
         };
         let call = CallOrigin { call_id, ..create_session_call(number, number - 1, (step / 8).max(1)) };
         let version = &versions[versions.len().saturating_sub(random.random_range(1..5))];
-        let other_ids = [1, 2, 3].map(|session| CallId::Session { session: SessionId(session), number });
-        let batch = other_ids.iter().chain([&call.call_id]).map(|call_id| (call.subject.as_deref(), call_id));
-        let prepared = version.prepare_admissions(batch)[other_ids.len()];
+        let prepared = version.prepare_admission(call.subject.as_deref(), &call.call_id);
         let expected = fixture.overlay.admit_call(&call, fixture.time_ms);
         assert_eq!(fixture.overlay.admit_prepared_call(&call, Some(&prepared), fixture.time_ms), expected);
         if expected == Admission::Run {
@@ -232,8 +230,7 @@ impl Fixture {
     /// Submits a new attempt with the idempotency key `number`, and checks that a prepared admission agrees.
     fn submit_key(&mut self, number: u64) -> Admission {
         let call = create_call(CallId::Key(number.to_string().into()), self.time_ms);
-        let prepared =
-            self.overlay.base().prepare_admissions([(call.subject.as_deref(), &call.call_id)].into_iter())[0];
+        let prepared = self.overlay.base().prepare_admission(call.subject.as_deref(), &call.call_id);
         let expected = self.overlay.admit_prepared_call(&call, Some(&prepared), self.time_ms);
         assert_eq!(self.submit_call(&call), expected);
         expected
