@@ -1,4 +1,4 @@
-# An access function that throws adds a record (open)
+# An access function that throws added a record
 
 **Found by** an independent model tester of access and integrations, as a lead. Another reproduced it.
 
@@ -7,7 +7,12 @@ A function that returns `false` adds none. No row changes, and a caller without 
 
 **Cause.** The access function and the handler are one run, whose errors are all rejections.
 
-**No fix was built.** It would give those errors the outcome `not_executed`, in the interpreter, the compiled runner and their comparison. Applications of 0.4.0 that refuse by an `AppError` get a stored `rejected`, and
-no client has been tested with an application's error that is not stored.
+**Fix.** Both engines give an exception of a mutation's access function the outcome `not_executed`, and keep its code, message and data. The executor then treats it like `access_denied`: it waits for the call's other attempts,
+and the session's next call skips it, so a late attempt gets `call_skipped`. The node still logs a `procedure_failed` or an `invalid_value`. With a rate limit, the call is recorded and counted as before.
 
-**Test.** `an_access_function_that_throws_refuses_its_call_without_a_record` is expected to fail.
+A function that passes a limit, such as its time, is still `rejected` with a record. That is no verdict on the caller, and has the outcome that every exceeded limit has.
+
+**Cost.** An application of 0.4.0 that refuses by an `AppError` gets `not_executed` in place of `rejected`, or `unknown` for an idempotency key without `Curlew-Only-Attempt`. A retry with that key runs the function again.
+
+**Tests.** `an_access_function_that_throws_refuses_its_call_without_a_record`, which was expected to fail before. On real processes, `a_caller_that_may_call_nothing_adds_nothing_to_the_log` and
+`a_call_whose_access_function_threw_does_not_run_once_the_function_allows_it`.

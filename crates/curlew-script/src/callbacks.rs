@@ -21,7 +21,7 @@ use serde::Serialize;
 use url::Url;
 
 use crate::failure::Failure;
-use crate::invocation::{Entry, Invocation};
+use crate::invocation::{Entry, Invocation, is_exception};
 use crate::{CallContext, Interpreter};
 
 /// Returns whether a call of the procedure `name` by `auth` is for [`InternalCall::run_procedure`].
@@ -36,9 +36,10 @@ pub(crate) fn is_internal_call(transaction: &Transaction<'_>, name: &str, auth: 
 
 /// Makes the refusal of an access function a rejection, whose record counts against the mutation's rate limit.
 pub(crate) fn record_denial(error: CallError) -> CallError {
-    match error.system_code() {
-        Some(SystemCode::AccessDenied) => CallError { outcome: ErrorOutcome::Rejected, ..error },
-        _ => error,
+    if error.system_code() == Some(SystemCode::AccessDenied) || is_exception(&error) {
+        CallError { outcome: ErrorOutcome::Rejected, ..error }
+    } else {
+        error
     }
 }
 

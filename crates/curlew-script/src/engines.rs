@@ -143,7 +143,8 @@ impl Engines {
             services.counters.increment_count(|counts| &counts.quickjs);
         }
         Some(entries.iter().try_fold(Payload::NULL, |_, &entry| {
-            self.quickjs.run_entry(host, transaction, entry, invocation, run.deadline, &logged_line_count)
+            (self.quickjs.run_entry(host, transaction, entry, invocation, run.deadline, &logged_line_count))
+                .map_err(|error| run.classify_error(entry, error))
         }))
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_state::TaskOccurrence;
-use curlew_types::{Auth, Payload, Type};
+use curlew_types::{Auth, CallError, ErrorOutcome, Payload, SystemCode, Type};
 
 /// The inputs of a call besides its arguments. `ctx.now` is the transaction's time.
 #[derive(Clone, Copy, Debug)]
@@ -60,4 +60,22 @@ pub(crate) struct Run<'a> {
     pub(crate) invocation: Invocation<'a>,
     pub(crate) started_at: Duration,
     pub(crate) deadline: Duration,
+}
+
+impl Run<'_> {
+    /// Returns the call's error for the `error` of `entry`. An exception in a mutation's access function is a refusal,
+    /// which adds no record.
+    pub(crate) fn classify_error(&self, entry: Entry<'_>, error: CallError) -> CallError {
+        let is_mutation = matches!(self.entries, [_, Entry::Handler { may_write: true, .. }]);
+        if is_mutation && matches!(entry, Entry::Access) && is_exception(&error) {
+            CallError { outcome: ErrorOutcome::NotExecuted, ..error }
+        } else {
+            error
+        }
+    }
+}
+
+/// Returns whether `error` stands for an exception that read-only code can throw, and not for a limit.
+pub(crate) fn is_exception(error: &CallError) -> bool {
+    matches!(error.system_code(), None | Some(SystemCode::ProcedureFailed | SystemCode::InvalidValue))
 }

@@ -501,6 +501,8 @@ impl Sequencer {
         if call.order.is_none() && error.system_code() == Some(SystemCode::WrongProcedureKind) {
             return step.outbox.redirect(self.table.remove_call(id).address, false);
         }
+        // An exception in the access function is a refusal too.
+        self.failure_log.log_call_failure(overlay.time_ms(), &call.name, &error);
         // After any other refusal the client sends the call again, with a new token or later.
         if !error.is_temporary() && overlay.check_revocation(&call.auth).is_ok() {
             self.table.record_final_refusal(id);

@@ -90,7 +90,7 @@ impl CompiledEngine {
         host: &dyn Host,
         transaction: &mut Transaction<'_>,
         export_index: usize,
-        &Run { entries, invocation, deadline, .. }: &Run<'_>,
+        run @ &Run { entries, invocation, deadline, .. }: &Run<'_>,
         logged_line_count: &Cell<usize>,
     ) -> Option<CallResult> {
         let machine = self.machine.as_mut()?;
@@ -116,7 +116,7 @@ impl CompiledEngine {
                     .and_then(|bytes| convert_result(bytes, *entry, invocation.name))
                 {
                     Ok(value) => result = value,
-                    Err(error) => return Ok(Err(error)),
+                    Err(error) => return Ok(Err(run.classify_error(*entry, error))),
                 }
             }
             Ok(Ok(result))

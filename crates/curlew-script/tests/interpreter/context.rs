@@ -211,15 +211,34 @@ fn access_functions_only_read_and_only_true_allows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the error of an access function adds a record")]
 fn an_access_function_that_throws_refuses_its_call_without_a_record() {
-    let mut fixture = Fixture::from_source(
-        r#"export const denies = mutation({ access: () => false, handler() {} });
-           export const throws = mutation({ access: () => { throw new Error("no such user") }, handler() {} });"#,
-    );
-    let [denied, thrown] = ["denies", "throws"].map(|name| fixture.call(name, "{}").unwrap_err().outcome);
-    assert_eq!(denied, ErrorOutcome::NotExecuted);
-    assert_eq!(thrown, denied, "known issue: the error of an access function adds a record");
+    let source = r#"
+        export const users = table({ id: t.string(), isActive: t.bool() }, { primaryKey: "id" });
+        const suspend = () => { throw new AppError("suspended", "the user is suspended") };
+        export const denies = mutation({ access: () => false, handler() {} });
+        export const throws = mutation({ access: () => { throw new Error("no such user") }, handler() {} });
+        export const readsNull = mutation({ access: (ctx) => ctx.db.get(users, "eve").isActive, handler() {} });
+        export const readsInvalidKey = mutation({ access: (ctx) => ctx.db.get(users, 7) !== null, handler() {} });
+        export const suspends = mutation({ access: suspend, handler() {} });
+        export const hasRateLimit = mutation({ access: suspend, rateLimit: { count: 9, windowMs: 60000 }, handler() {} });
+        export const failsInHandler = mutation({ access: () => true, handler: suspend });
+        export const isQuery = query({ access: suspend, handler() {} });"#;
+    let cases = [
+        ("denies", "access_denied", ErrorOutcome::NotExecuted),
+        ("throws", "procedure_failed", ErrorOutcome::NotExecuted),
+        ("readsNull", "procedure_failed", ErrorOutcome::NotExecuted),
+        ("readsInvalidKey", "invalid_value", ErrorOutcome::NotExecuted),
+        ("suspends", "suspended", ErrorOutcome::NotExecuted),
+        ("hasRateLimit", "suspended", ErrorOutcome::Rejected),
+        ("failsInHandler", "suspended", ErrorOutcome::Rejected),
+        ("isQuery", "suspended", ErrorOutcome::Rejected),
+    ];
+    for mut fixture in [Fixture::from_source(source), Fixture::from_source(source).disable_compiler()] {
+        for (name, code, outcome) in cases {
+            let error = fixture.call(name, "{}").unwrap_err();
+            assert_eq!((&*error.code, error.outcome), (code, outcome), "{name}");
+        }
+    }
 }
 
 #[test]

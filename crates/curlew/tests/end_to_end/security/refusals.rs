@@ -5,11 +5,14 @@ use std::time::Instant;
 use super::*;
 
 const APPLICATION: &str = r#"
+    import { AppError } from "@curlew/server";
     export const counters = table({ id: t.int(), count: t.int() }, { primaryKey: "id" });
     const add = (ctx, { id }) => ctx.db.upsert(counters, { id, count: (ctx.db.get(counters, id)?.count ?? 0) + 1 }).count;
     export const increment = mutation({ args: { id: t.int() }, access: "public", handler: add });
     export const forDrivers = mutation({ args: { id: t.int() }, access: ["driver"], handler: add });
     export const forNobody = mutation({ args: { id: t.int() }, access: () => false, handler: add });
+    export const throwsError = mutation({ args: { id: t.int() }, access: (ctx) => ctx.db.get(counters, 9).count > 0, handler: add });
+    export const throwsAppError = mutation({ args: { id: t.int() }, access() { throw new AppError("suspended", "no"); }, handler: add });
     export const logOut = mutation({ access: ["driver"], handler: (ctx) => (ctx.revoke(ctx.auth.subject), "done") });
     export const spin = mutation({ access: ["driver"], handler() { SPIN_BODY } });
 "#;
@@ -31,18 +34,18 @@ fn mint_old_token(secret: &ClusterSecret, subject: &str, ttl_s: u64) -> String {
 }
 
 /// A WebSocket that has been welcomed.
-struct Session {
-    socket: Socket,
+pub(super) struct Session {
+    pub socket: Socket,
     welcome: Value,
 }
 
 impl Session {
-    fn open(url: &str, token: Option<&str>) -> Self {
+    pub fn open(url: &str, token: Option<&str>) -> Self {
         let mut socket = Socket::open(url, token);
         Self { welcome: socket.read_frame("welcome"), socket }
     }
 
-    fn send_mutation(&mut self, session: u64, (id, previous): (u64, u64), name: &str, args: Value) {
+    pub fn send_mutation(&mut self, session: u64, (id, previous): (u64, u64), name: &str, args: Value) {
         let (epoch, time_ms) = (&self.welcome["epoch"], &self.welcome["timeMs"]);
         self.socket.send(json!({"mutate": {
             "id": id, "name": name, "args": args, "session": format!("{session:032x}"),
@@ -68,6 +71,8 @@ fn a_caller_that_may_call_nothing_adds_nothing_to_the_log() {
         (None, "increment", json!({"id": "one"}), "invalid_arguments", 400),
         (Some(&*token), "forDrivers", json!({"id": 1}), "access_denied", 403),
         (Some(&*token), "forNobody", json!({"id": 1}), "access_denied", 403),
+        (Some(&*token), "throwsError", json!({"id": 1}), "procedure_failed", 422),
+        (Some(&*token), "throwsAppError", json!({"id": 1}), "suspended", 422),
     ];
     for url in cluster.urls() {
         for (token, name, args, code, status) in &cases {
@@ -81,6 +86,24 @@ fn a_caller_that_may_call_nothing_adds_nothing_to_the_log() {
             assert_eq!(count_logged_calls(&cluster), start_count, "the logged calls after {name}");
         }
     }
+}
+
+#[test]
+fn a_call_whose_access_function_threw_does_not_run_once_the_function_allows_it() {
+    let cluster = start_cluster_with_application();
+    let (urls, token) = (cluster.urls(), cluster.mint_token("eve", &[]).unwrap());
+    let mut session = Session::open(&urls[0], Some(&token));
+    session.send_mutation(1, (1, 0), "throwsError", json!({"id": 1}));
+    // It awaits the refused call, and writes the row that the access function reads.
+    session.send_mutation(1, (2, 1), "increment", json!({"id": 9}));
+    let mut replies = [session.socket.read_frame("reply"), session.socket.read_frame("reply")];
+    replies.sort_by_key(|reply| reply["id"].as_u64());
+    assert_eq!((&replies[0]["error"]["outcome"], &replies[1]["result"]), (&json!("not_executed"), &json!(1)));
+
+    let mut late_session = Session::open(&urls[1], Some(&token));
+    late_session.send_mutation(1, (1, 0), "throwsError", json!({"id": 1}));
+    late_session.socket.expect_error("reply", "call_skipped");
+    assert_eq!(Caller::new(&urls[0]).with_token(Some(&token)).call("throwsError", json!({"id": 1})), 1);
 }
 
 #[test]
