@@ -1,4 +1,4 @@
-# A revoked listener misses an event that awaits an access check (open)
+# A revoked listener missed an event that awaited an access check
 
 **Found by** a model developer, from a lead about rooms that wait for a permit. It needs no gateway credential, and 0.4.0 has it too.
 
@@ -7,10 +7,25 @@ processes. One mutation that deletes the row, emits and revokes delivered its ev
 
 **Cause.** The first record holds the listener until a node has checked the rule again. The revocation arrives before that verdict, and closes the connection with the events that it may send at that moment.
 
+**Fix.** A node does judge a revoked token's check, so the connection waits for the verdict, for at most 1 s. It takes no input and has no watches. Its holds stay, and its stream ends at the frontier of its first revocation.
+
 | Option | Why not |
 |---|---|
 | Send the held events | The first record may have withdrawn the access. |
-| Close after the verdict | A node refuses every check for a revoked token. It would have to judge earlier states for one, which is also what keeps such events from a gateway credential. That was not attempted. |
-| Send a gap notice | It would move the client's cursor past the event. Today a resume with a new token still gets it. |
+| Send a gap notice | It would move the client's cursor past the event. A resume with a new token still gets it. |
 
-**Test.** `a_revoked_listener_gets_the_last_event_that_awaits_an_access_check` is expected to fail.
+**A second cause.** With that fix, a listener that also had a live query still missed the event in 1 to 9 of 20 rounds. The node ends the watch with `token_revoked` before it forwards the record's events, and that closed the
+connection. Such a listener now waits in the same state until the stream reports the revocation.
+
+**Cost.** Such a connection closes up to 1 s later. Each connection has 8 more bytes.
+
+**Tests.** `a_revoked_listener_gets_the_last_event_that_awaits_an_access_check`, which was expected to fail before, the three tests after it, and `a_watch_that_ends_with_a_revocation_does_not_overtake_the_last_events`.
+On real processes, `a_revoked_listener_gets_its_last_event_after_a_write_that_its_rule_reads`.
+
+## Open
+
+With the fix, a gateway credential's listener still misses the event, unless another listener keeps the room's permit. The first record ends the permit, so the event never reaches the gateway, and a revoked token
+gets no new permit. A permit through the revoking record would let a stolen credential read a room's history with a token that was revoked for being stolen.
+`a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_that_its_rule_reads` is expected to fail.
+
+A connection with a join or a token refresh in progress does not wait either, because that operation holds its stream and cannot finish.

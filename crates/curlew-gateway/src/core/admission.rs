@@ -125,6 +125,7 @@ fn open_connection(
         answered_at: Duration::ZERO,
         has_unsent_reply: false,
         is_revoked: false,
+        last_events: None,
         heard_at: now,
         stalled_since: None,
         progress_at: now,

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use curlew_protocol::frame::{ErrorBody, ServerFrame};
-use curlew_types::{CallError, SystemCode};
+use curlew_types::{CallError, Position, SystemCode};
 use tungstenite::protocol::frame::coding::CloseCode;
 
-use super::connection::Phase;
+use super::connection::{LastEvents, Phase};
 use super::history_queue::HistoryState;
 use super::output::{ConnectionId, DisconnectReason, Output};
 use super::rooms::RoomKey;
@@ -15,6 +15,9 @@ use super::shard::ShardState;
 use super::{deadlines, outbox};
 use crate::wire::Format;
 use crate::{sse, websocket};
+
+/// How long a revoked connection waits for its last events.
+const LAST_EVENTS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Answers the Server-Sent Events connection `id`, which has no response yet, with the status of `error`.
 pub(super) fn refuse_http_stream(shard: &mut ShardState, id: ConnectionId, error: CallError) {
@@ -33,7 +36,7 @@ pub(super) fn drain_connection(shard: &mut ShardState, id: ConnectionId, drain_a
 
 pub(super) fn close_if_drained(shard: &mut ShardState, id: ConnectionId) {
     let connection = &shard.connections[id];
-    if connection.call_count > 0 || connection.operations.is_some() {
+    if connection.call_count > 0 || connection.operations.is_some() || connection.last_events.is_some() {
         return;
     }
     if connection.is_revoked {
@@ -154,6 +157,7 @@ pub(super) fn close_after_refusal(shard: &mut ShardState, id: ConnectionId, erro
 /// Cancels the operations of connection `id` and removes it from its rooms.
 fn release_rooms(shard: &mut ShardState, id: ConnectionId) {
     let connection = &mut shard.connections[id];
+    connection.last_events = None;
     if let Some(running) = connection.operations.take().and_then(|queue| queue.running) {
         running.rooms.into_iter().for_each(|key| shard.rooms.release(key));
     }
@@ -163,13 +167,40 @@ fn release_rooms(shard: &mut ShardState, id: ConnectionId) {
 
 /// Closes connection `id` once its calls are answered. One of them may have caused the revocation.
 pub(super) fn close_revoked_connection(shard: &mut ShardState, id: ConnectionId, error: CallError) {
-    let connection = &mut shard.connections[id];
+    let connection = &shard.connections[id];
     if connection.phase == Phase::Open && connection.call_count > 0 {
-        connection.is_revoked = true;
-        (connection.pending_token, connection.deferred_messages) = (None, None);
+        mark_revoked(shard, id);
         release_rooms(shard, id);
-        shard.watches.remove_connection(id);
     } else {
         close_with_error(shard, id, error, CloseCode::Policy);
     }
+}
+
+/// Ends connection `id`, one of whose watches has ended with the revocation `error`. That notice can overtake the events
+/// through the revoking record, so a listener waits until the stream reports the revocation too.
+pub(super) fn close_after_revoked_watch(shard: &mut ShardState, id: ConnectionId, error: CallError) {
+    let connection = &shard.connections[id];
+    if connection.last_events.is_some() || connection.can_await_last_events() {
+        await_last_events(shard, id, None);
+    } else {
+        close_revoked_connection(shard, id, error);
+    }
+}
+
+/// Keeps only the rooms of the revoked connection `id`, with their holds, until it has the events through `through`.
+/// A later call moves neither a known `through` nor the deadline.
+pub(super) fn await_last_events(shard: &mut ShardState, id: ConnectionId, through: Option<Position>) {
+    let create_default = || Box::new(LastEvents { through, deadline: shard.now + LAST_EVENTS_TIMEOUT });
+    let last_events = shard.connections[id].last_events.get_or_insert_with(create_default);
+    last_events.through = last_events.through.or(through);
+    mark_revoked(shard, id);
+    deadlines::update_timer(shard, id);
+}
+
+/// Makes connection `id` ignore its input, and ends its watches.
+fn mark_revoked(shard: &mut ShardState, id: ConnectionId) {
+    let connection = &mut shard.connections[id];
+    connection.is_revoked = true;
+    (connection.pending_token, connection.deferred_messages) = (None, None);
+    shard.watches.remove_connection(id);
 }

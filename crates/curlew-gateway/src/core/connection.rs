@@ -28,6 +28,14 @@ pub(super) enum Phase {
     Closing,
 }
 
+/// The events that a revoked connection is still owed. They await an access check, or are still on the link.
+pub(super) struct LastEvents {
+    /// The frontier at which the stream reported the revocation, once it has. The listener never passes it.
+    pub through: Option<Position>,
+    /// When the connection closes without them.
+    pub deadline: Duration,
+}
+
 pub(super) struct Connection {
     pub format: Format,
     pub features: Features,
@@ -66,8 +74,9 @@ pub(super) struct Connection {
     pub answered_at: Duration,
     /// Whether a call of it has been answered since its outbox was last empty.
     pub has_unsent_reply: bool,
-    /// Whether its token is revoked, and it stays open only until its calls are answered.
+    /// Whether its token is revoked, and it stays open only until it has its `last_events` and its calls' answers.
     pub is_revoked: bool,
+    pub last_events: Option<Box<LastEvents>>,
     /// When it was opened until `hello` arrives, and then when it last sent anything.
     pub heard_at: Duration,
     /// Since when its socket has accepted no bytes.
@@ -140,6 +149,9 @@ impl Connection {
     }
 
     pub fn get_hold(&self) -> Option<Position> {
+        if let Some(last_events) = &self.last_events {
+            return last_events.through;
+        }
         match self.operations.as_ref().and_then(|queue| queue.running.as_ref()) {
             Some(running) => Some(running.hold),
             // The recheck that follows the refresh continues this hold.
@@ -147,6 +159,11 @@ impl Connection {
                 .or_else(|| self.get_refresh().map(|(_, since)| since))
                 .map(|since| since.max(self.listener.position)),
         }
+    }
+
+    /// Returns whether it is in a room, and has no join or token refresh, which cannot finish after a revocation.
+    pub fn can_await_last_events(&self) -> bool {
+        self.listener.get_room_count() > 0 && self.operations.is_none() && self.get_hold().is_none()
     }
 
     /// Returns the frontier at its earliest token refresh whose recheck has not finished.

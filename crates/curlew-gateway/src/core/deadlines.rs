@@ -32,6 +32,7 @@ pub(super) fn update_timer(shard: &mut ShardState, id: ConnectionId) {
         get_silence_deadline(shard, connection),
         get_token_deadline(shard, connection),
         connection.get_activation_time(),
+        connection.last_events.as_ref().map(|last_events| last_events.deadline),
         (is_live && connection.outbox.len() > MAX_UNREAD_REPLY_BYTES).then_some(shard.now),
         is_live.then_some(connection.heartbeat_at),
         connection.drain_at.filter(|&drain_at| drain_at > shard.now),

@@ -1,6 +1,6 @@
 //! Advances one connection's stream of events.
 
-use curlew_types::{Cursor, Position, Seq};
+use curlew_types::{CallError, Cursor, Position, Seq};
 use tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::Connection;
@@ -58,6 +58,27 @@ pub(super) fn end_refused_memberships(shard: &mut ShardState, id: ConnectionId) 
         closing::close_with_error(shard, id, last_error, CloseCode::Policy);
     }
     continue_stream(shard, id, Priority::Urgent);
+}
+
+/// Returns whether the room buffers have unread events of connection `id` through `end`, and no earlier one is missing.
+/// A revoked token gets no permit, so its listener does not wait for a paused room.
+pub(super) fn has_buffered_events(shard: &ShardState, id: ConnectionId, end: Position) -> bool {
+    let listener = &shard.connections[id].listener;
+    shard.rooms.has_unread_through(listener, end)
+        && !shard.rooms.needs_history(listener)
+        && shard.rooms.iterate_pauses(listener).all(|pause| pause.position >= end)
+}
+
+/// Closes connection `id` if it is revoked, and its last events have been written or their deadline has passed.
+pub(super) fn end_revoked_stream(shard: &mut ShardState, id: ConnectionId) {
+    if let Some(last_events) =
+        shard.connections.get(id).and_then(|connection| connection.last_events.as_ref())
+        && (shard.now >= last_events.deadline
+            || last_events.through.is_some_and(|end| !has_buffered_events(shard, id, end)))
+    {
+        queue_buffered_events(shard, id);
+        closing::close_revoked_connection(shard, id, CallError::from_revocation());
+    }
 }
 
 /// Returns `limit` if the room buffers have events of connection `id` before it, and encodes those.

@@ -74,6 +74,7 @@ pub(super) fn enqueue_operation(shard: &mut ShardState, id: ConnectionId, mut op
 /// Finishes and starts the operations of connection `id` until one must wait.
 pub(super) fn advance_operations(shard: &mut ShardState, id: ConnectionId) {
     listeners::end_refused_memberships(shard, id);
+    listeners::end_revoked_stream(shard, id);
     run_operations(shard, id);
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_types::{CallError, Revocation};
+use curlew_types::{CallError, Position, Revocation};
 
 use super::connection::{Connection, Phase};
 use super::output::ConnectionId;
@@ -38,6 +38,20 @@ pub(super) fn handle_revocations(shard: &mut ShardState, revocations: &[Revocati
     for (id, error) in revoked {
         // The buffered events come first, such as one that tells the user why.
         listeners::queue_buffered_events(shard, id);
-        closing::close_revoked_connection(shard, id, error);
+        match find_held_end(shard, id) {
+            Some(end) => closing::await_last_events(shard, id, Some(end)),
+            None => closing::close_revoked_connection(shard, id, error),
+        }
     }
+}
+
+/// Returns the frontier at the first revocation of connection `id`, if an access check holds events before it.
+fn find_held_end(shard: &ShardState, id: ConnectionId) -> Option<Position> {
+    let (connection, frontier) = (&shard.connections[id], shard.stream.get_frontier()?.position);
+    let end = match &connection.last_events {
+        Some(last_events) => last_events.through.unwrap_or(frontier),
+        None => connection.can_await_last_events().then_some(frontier)?,
+    };
+    let is_held = shard.grants.get_hold(connection.listener.get_unread()).is_some_and(|hold| hold < end);
+    (is_held && listeners::has_buffered_events(shard, id, end)).then_some(end)
 }

@@ -6,7 +6,7 @@ use curlew_types::limits::MAX_UNREAD_REPLY_BYTES;
 
 use super::output::{ConnectionId, DisconnectReason};
 use super::shard::ShardState;
-use super::{closing, deadlines, heartbeats, logins};
+use super::{closing, deadlines, heartbeats, listeners, logins};
 
 pub(super) fn fire_timers(shard: &mut ShardState) {
     logins::close_connections_of_removed_keys(shard);
@@ -43,6 +43,7 @@ fn check_deadlines(shard: &mut ShardState, id: ConnectionId) {
         if is_token_due {
             logins::activate_token(shard, id);
         }
+        listeners::end_revoked_stream(shard, id);
         closing::close_if_drained(shard, id);
     }
 }

@@ -135,7 +135,7 @@ fn report_ended_watch(
             () => closing::close_with_error(shard, id, error, CloseCode::Policy),
         }
     } else if error.system_code() == Some(SystemCode::TokenRevoked) {
-        closing::close_revoked_connection(shard, id, error);
+        closing::close_after_revoked_watch(shard, id, error);
     } else {
         let error = add_retry_hint(error, || shard.rng.random_range(sse::RETRY_RANGE_MS));
         outbox::send_frame(

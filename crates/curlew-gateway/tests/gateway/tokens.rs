@@ -1,6 +1,8 @@
 //! Token refreshes and revocations, in simulated time.
 
+use std::cell::RefCell;
 use std::io::Write;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -149,48 +151,79 @@ fn revocation_of_a_token_that_awaits_its_check_closes_the_connection() {
     assert_eq!(simulation.read_transcript(0, 10), ["closed token_revoked"]);
 }
 
-#[test]
-#[should_panic(
-    expected = "known issue: a revocation ends a listener whose last event awaits an access check"
-)]
-fn a_revoked_listener_gets_the_last_event_that_awaits_an_access_check() {
-    let revoke_after_event = |is_held: bool| {
-        let mut simulation = start_listener(mint_token("ann", &[], OLD_TIME_MS, HOUR), "a");
-        if is_held {
-            // A deploy makes every listener's access due for a check, which would allow this one.
-            let cursor = simulation.cluster.commit(&[], &json!(null));
-            let reset =
-                AccessResponse::Reset { through: cursor.position.seq, cursor, rules: Default::default() };
-            for link in simulation.list_links(0) {
-                simulation.core.handle_link_response(
-                    simulation.now,
-                    link,
-                    LinkResponse::Access(reset.clone()),
-                );
-            }
+/// Revokes a listener of room `a` whose event 2 awaits an access check. The node's verdicts wait in the result until
+/// [`deliver_verdicts`] is called.
+fn revoke_held_listener(is_banned: bool) -> (Simulation, Rc<RefCell<Vec<LinkResponse>>>) {
+    let mut simulation = start_listener(mint_token("ann", &[], OLD_TIME_MS, HOUR), "a");
+    simulation.cluster.is_banned = is_banned;
+    // A deploy makes every listener's access due for a check.
+    let cursor = simulation.cluster.commit(&[], &json!(null));
+    let reset = AccessResponse::Reset { through: cursor.position.seq, cursor, rules: Default::default() };
+    for link in simulation.list_links(0) {
+        simulation.core.handle_link_response(simulation.now, link, LinkResponse::Access(reset.clone()));
+    }
+    let verdicts = Rc::new(RefCell::new(Vec::new()));
+    let queue = Rc::clone(&verdicts);
+    simulation.map_response = Box::new(move |response| match response {
+        LinkResponse::Access(_) => {
+            queue.borrow_mut().push(response);
+            Vec::new()
         }
-        // The verdicts arrive just after the revocation.
-        let mut verdicts = Vec::new();
-        simulation.map_response = Box::new(move |response| match response {
-            LinkResponse::Access(_) => {
-                verdicts.push(response);
-                Vec::new()
-            }
-            LinkResponse::Revoked(_) => [response].into_iter().chain(verdicts.drain(..)).collect(),
-            response => vec![response],
-        });
-        simulation.cluster.commit(&["a"], &json!(null));
-        simulation.run_for_ms(10);
-        simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
-        simulation.read_transcript(0, 100)
-    };
-    assert_eq!(revoke_after_event(false), ["a 1", "closed token_revoked"]);
-    let transcript = revoke_after_event(true);
-    assert_eq!(transcript.last().unwrap(), "closed token_revoked");
-    assert!(
-        transcript == ["a 2", "closed token_revoked"],
-        "known issue: a revocation ends a listener whose last event awaits an access check"
-    );
+        response => vec![response],
+    });
+    simulation.cluster.commit(&["a"], &json!(null));
+    simulation.run_for_ms(10);
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    simulation.run_for_ms(10);
+    (simulation, verdicts)
+}
+
+fn deliver_verdicts(simulation: &mut Simulation, verdicts: &RefCell<Vec<LinkResponse>>) {
+    simulation.map_response = Box::new(|response| vec![response]);
+    for verdict in verdicts.take() {
+        for link in simulation.list_links(0) {
+            simulation.core.handle_link_response(simulation.now, link, verdict.clone());
+        }
+    }
+}
+
+#[test]
+fn a_revoked_listener_gets_the_last_event_that_awaits_an_access_check() {
+    let (mut simulation, verdicts) = revoke_held_listener(false);
+    deliver_verdicts(&mut simulation, &verdicts);
+    assert_eq!(simulation.read_transcript(0, 100), ["a 2", "closed token_revoked"]);
+}
+
+#[test]
+fn a_revoked_listener_that_awaits_a_verdict_gets_no_later_event_and_runs_no_request() {
+    let (mut simulation, verdicts) = revoke_held_listener(false);
+    simulation.cluster.commit(&["a"], &json!(null));
+    simulation.run_for_ms(10);
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    simulation.send(0, create_query(100));
+    simulation.call_emit(0, "a");
+    simulation.join(0, &["b"]);
+    simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], START_UNIX_TIME_MS, HOUR) });
+    assert_eq!(simulation.read_transcript(0, 100), [""; 0]);
+    // The next check then allows every record so far.
+    deliver_verdicts(&mut simulation, &verdicts);
+    assert_eq!(simulation.read_transcript(0, 100), ["a 2", "closed token_revoked"]);
+    assert!(simulation.cluster.outcomes.is_empty(), "a call ran on the revoked connection");
+}
+
+#[test]
+fn a_revoked_listener_gets_no_held_event_that_its_rule_refuses() {
+    let (mut simulation, verdicts) = revoke_held_listener(true);
+    deliver_verdicts(&mut simulation, &verdicts);
+    assert_eq!(simulation.read_transcript(0, 100), ["left a access_denied", "closed token_revoked"]);
+}
+
+#[test]
+fn a_revoked_listener_closes_without_its_held_event_if_no_verdict_arrives_in_1_s() {
+    let (mut simulation, _) = revoke_held_listener(false);
+    assert_eq!(simulation.read_transcript(0, 900), [""; 0]);
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    assert_eq!(simulation.read_transcript(0, 110), ["closed token_revoked"]);
 }
 
 #[test]

@@ -323,6 +323,38 @@ fn a_new_token_keeps_the_watches_that_it_may_have() {
 }
 
 #[test]
+fn a_watch_that_ends_with_a_revocation_does_not_overtake_the_last_events() {
+    for (is_stream_delivered, expected) in
+        [(true, &["b 2", "closed token_revoked"][..]), (false, &["closed token_revoked"])]
+    {
+        let mut harness = start_watching(&[("a", 0)]);
+        harness.simulation.join(0, &["b"]);
+        assert_eq!(harness.simulation.read_transcript(0, 20), ["joined 1"]);
+        let (is_released, mut held_responses) = (Rc::new(Cell::new(false)), Vec::new());
+        let is_open = Rc::clone(&is_released);
+        harness.simulation.map_response = Box::new(move |response| match response {
+            response if is_open.get() => held_responses.drain(..).chain([response]).collect(),
+            LinkResponse::Events { .. } | LinkResponse::Revoked(_) => {
+                held_responses.push(response);
+                Vec::new()
+            }
+            response => vec![response],
+        });
+        harness.commit(&["b"]);
+        harness.simulation.run_for_ms(10);
+        harness.simulation.cluster.revoke_subject("user0", START_UNIX_TIME_MS + 1);
+        harness.simulation.run_for_ms(20);
+        assert_eq!(harness.count_node_watches(), 0);
+        harness.commit(&["b"]);
+        is_released.set(is_stream_delivered);
+        assert_eq!(
+            harness.simulation.read_transcript(0, if is_stream_delivered { 200 } else { 1_000 }),
+            expected
+        );
+    }
+}
+
+#[test]
 fn watches_end_with_their_connection() {
     let check_ending = |end_connection: fn(&mut Harness), expected: &str| {
         let mut harness = start_watching(&[("a", 0)]);

@@ -1,7 +1,10 @@
 //! `ctx.revoke` on a cluster.
 
 use std::io::{BufRead, BufReader};
+use std::time::Instant;
 
+use super::refusals::Session;
+use super::withdrawn_access::{SOURCE, expect_message, join_rooms, post_message};
 use super::*;
 use crate::backups::{create_bulk_command, take_backup};
 
@@ -97,6 +100,74 @@ fn a_revoked_subjects_earlier_tokens_are_refused_everywhere_and_after_restarts()
     cluster.start_all().unwrap();
     check_tokens(&cluster);
     cluster.run_admin_command(["verify"]).unwrap();
+}
+
+const REVOKING_SOURCE: &str = r#"
+export const countBans = query({ access: "public", handler: (ctx) => ctx.db.count(bans) });
+export const revokeSubject = mutation({
+  args: { subject: t.string() },
+  handler(ctx, { subject }) {
+    emitAll(ctx, { addresses: ["desk"], text: "revoked" });
+    ctx.revoke(subject);
+  },
+});
+"#;
+
+/// Revokes 20 listeners at `url` in turn, each just after a write to the row that its room's rule reads. Returns how many
+/// missed the event of the revoking record.
+fn count_missed_events(cluster: &LocalCluster, url: &str, has_watch: bool) -> usize {
+    let (secret, admin) = (read_secret(cluster), create_caller(cluster, "root", "admin"));
+    let mut session = Session::open(&cluster.urls()[0], Some(&mint_token(&secret, "root", "admin")));
+    let is_event_missed = |&round: &u64| {
+        let subject = format!("user{round}");
+        let seat = |id: u64| json!({"id": id, "subject": subject, "isActive": true});
+        admin.call("putSeat", seat(2 * round + 1));
+        let mut socket = join_rooms(url, Some(&mint_token(&secret, &subject, "driver")), &["desk"]);
+        post_message(&admin, &["desk"], "before");
+        expect_message(&mut socket, "desk", "before");
+        if has_watch {
+            socket.send(json!({"watch": {"id": 2, "name": "countBans", "args": {}}}));
+            socket.read_any_frame();
+        }
+        let sent_at = Instant::now();
+        session.send_mutation(round, (1, 0), "putSeat", seat(2 * round));
+        session.send_mutation(round, (2, 1), "revokeSubject", json!({"subject": subject}));
+        (0..2).for_each(|_| assert_eq!(session.socket.read_frame("reply")["error"], Value::Null));
+        let mut has_event = false;
+        loop {
+            let frame = socket.read_any_frame();
+            has_event |= frame["events"]["items"][0][3] == "revoked";
+            if let Some(closed) = frame.get("closed") {
+                assert_eq!(closed["error"]["code"], "token_revoked");
+                // A gateway waits for only 1 s, which an overloaded machine can exceed.
+                return !has_event && sent_at.elapsed() < Duration::from_secs(1);
+            }
+        }
+    };
+    (0..20).filter(is_event_missed).count()
+}
+
+fn start_revoking_application() -> LocalCluster {
+    let cluster = start_empty_cluster(1);
+    cluster.deploy(create_application(&format!("{SOURCE}{REVOKING_SOURCE}")).path()).unwrap();
+    cluster
+}
+
+#[test]
+fn a_revoked_listener_gets_its_last_event_after_a_write_that_its_rule_reads() {
+    for has_watch in [false, true] {
+        let cluster = start_revoking_application();
+        assert_eq!(count_missed_events(&cluster, &cluster.urls()[0], has_watch), 0, "has_watch: {has_watch}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a revoked token gets no permit for its last events")]
+fn a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_that_its_rule_reads() {
+    let cluster = start_revoking_application();
+    let (_gateway, url) = start_restricted_gateway(&cluster);
+    let missed_count = count_missed_events(&cluster, &url, false);
+    assert_eq!(missed_count, 0, "known issue: a revoked token gets no permit for its last events");
 }
 
 #[test]
