@@ -20,3 +20,15 @@ An independent model tester of the fix found two more ways for a request to end 
 | With a body larger than the send buffer, the origin resumed reading 3 s after the handler, and got nearly all of it. In some runs it got all, as it did from release 0.4.0. | The library writes the rest of a request before it closes the socket, and waits for the origin without a limit. | An unanswered attempt shuts the socket down, which fails that write. | `a_timeout_resets_a_connection_whose_request_exceeds_the_send_buffer` |
 
 An attempt changes its socket only while no later attempt has it. The tester also tried TLS, with interim and partial responses.
+
+## The shutdown failed another attempt
+
+**Found by** an independent model tester of that fix. One action's responses arrived at about its timeout, and another action used the same origin. Of about 110,000 attempts, 8 ended with `Broken pipe`
+and `isUncertain` although they had sent nothing, 4 of them in the other action. Release 0.4.0 had none.
+
+**Cause.** The library had read the response and pooled the connection when the attempt timed out and shut it down. The next attempt took it, until the origin's close arrived a round trip later.
+
+**Fix.** A read of such a socket fails at once, so the library drops it and takes another connection for a request that it has not started. That costs nothing.
+A shutdown can still fall between the library's read and its write, if the next attempt's thread is preempted just after it has passed its request on.
+
+**Test.** `a_read_fails_at_once_only_after_an_unanswered_attempt`.

@@ -25,6 +25,8 @@ struct SocketState {
     socket: TokioIo<Socket>,
     /// The number of attempts that have got this connection.
     attempt_count: u64,
+    /// Whether an unanswered attempt has shut the socket down.
+    is_shut_down: bool,
 }
 
 /// An attempt's handle of its socket. The socket has no linger time until the attempt ends, so a crash discards the request.
@@ -35,7 +37,7 @@ pub(crate) struct AttemptSocket {
 
 impl Http1Socket {
     pub fn new(socket: Socket) -> Self {
-        let state = SocketState { socket: TokioIo::new(socket), attempt_count: 0 };
+        let state = SocketState { socket: TokioIo::new(socket), attempt_count: 0, is_shut_down: false };
         // The library may get a response and close the connection before a preempted attempt has its handle.
         _ = state.get_tcp_socket().set_linger(None);
         Self(Arc::new(Mutex::new(state)))
@@ -62,9 +64,10 @@ impl AttemptSocket {
 
     /// An origin that has answered before it has read a body still gets the rest. Otherwise the connection is reset.
     pub fn finish_attempt(self, is_answered: bool) {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         // The library passes a connection on once it has read a response.
         if state.attempt_count == self.attempt_number {
+            state.is_shut_down = !is_answered;
             let socket = state.get_tcp_socket();
             // The library would write the rest of the request before it closes the socket, however long that takes.
             _ = if is_answered { socket.set_linger(None) } else { socket.shutdown(Shutdown::Write) };
@@ -93,7 +96,13 @@ impl AsyncRead for Http1Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().socket).poll_read(context, buffer)
+        let mut state = self.0.lock();
+        // A response that arrives with its attempt's timeout returns the connection to the pool. After this error,
+        // the library sends the next request on another connection.
+        if state.is_shut_down {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        Pin::new(&mut state.socket).poll_read(context, buffer)
     }
 }
 
@@ -120,5 +129,29 @@ impl AsyncWrite for Http1Socket {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0.lock().socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// The library reads an idle connection before it writes a request, and takes another one after an error.
+    #[tokio::test]
+    async fn a_read_fails_at_once_only_after_an_unanswered_attempt() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for is_answered in [true, false] {
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (mut socket, mut handle) = (Http1Socket::new(Socket::Http(TokioIo::new(stream))), None);
+            AttemptSocket::update_handle(&mut handle, &socket.connected());
+            handle.unwrap().finish_attempt(is_answered);
+            let (mut context, mut bytes) = (Context::from_waker(Waker::noop()), [0]);
+            let poll = Pin::new(&mut socket).poll_read(&mut context, &mut ReadBuf::new(&mut bytes));
+            assert_eq!(matches!(poll, Poll::Ready(Err(_))), !is_answered);
+        }
     }
 }
