@@ -40,3 +40,23 @@ no longer count, so that a client that has vanished does not delay each drain.
 A client that has acknowledged the reply, but reads it over 1 s later, gets an error for its next write.
 
 **Test.** `a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply`.
+
+## Open: a slow link behind a proxy
+
+**Found by** an independent model tester of that fix, on real processes. Links had 12 KB/s and queues of 0.1 to 8 s, and the replies 60 KB, 100 KB or three times 60 KB. Without a drain, nothing was lost.
+
+| A WebSocket without a client library, through | Cases that lost a reply, with a ping each second | Without pings |
+|---|--:|--:|
+| A router | 1 of 18: three replies and a queue of 8 s | 0 of 18 |
+| HAProxy | 5 of 9 | 0 of 9 |
+| nginx | 9 of 9 | 0 of 9 |
+
+Release 0.4.0 lost replies in 40 of those 72 cases. A reply that needs longer than the drain's 24 s is cut off on any path. The TypeScript client, with a timeout of 90 s, got each result once in 36 such cases.
+
+**Cause.** The proxy acknowledges the reply at once, so the gateway's kernel holds nothing, and the gateway closes. The client's next ping then meets a closed socket, and the reset discards what the proxy holds.
+nginx needs only the gateway's FIN for that, which follows the close frame at once.
+
+**Why it stays.** Keeping the socket open for longer leaves the case of nginx. The FIN must wait for the client's close frame, and a closing connection no longer parses its input. If the FIN waited for the client's own instead,
+each client that awaits the server's, as RFC 6455 asks, would delay a drain. Neither was built. No write is lost: a resent mutation gets its stored outcome.
+
+**Test.** `a_drain_keeps_a_socket_open_while_a_proxy_holds_its_reply` is expected to fail.

@@ -1,5 +1,6 @@
 //! A drain answers every call that the gateway has accepted.
 
+use std::io::Read;
 use std::net::TcpStream;
 use std::thread;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use curlew_gateway::Topology;
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::frame::{ClientFrame, ServerFrame};
+use curlew_types::Epoch;
 use serde_json::json;
 use socket2::{Domain, Socket, Type};
 
@@ -90,6 +92,13 @@ fn a_stalled_client_delays_a_drain_by_1_s_or_by_10_s_if_it_awaits_a_reply() {
     }
 }
 
+fn send_mutation(socket: &mut TestSocket, epoch: Epoch) {
+    socket.send_json(json!({ "mutate": {
+        "id": 2, "name": "emit", "session": "0".repeat(32), "epoch": epoch,
+        "firstSentMs": read_unix_time_ms(), "previous": 0, "lowest": 2,
+    } }));
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply() {
@@ -102,10 +111,7 @@ fn a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply() {
     let mut socket = TestSocket(tungstenite::client(url, TcpStream::from(stream)).unwrap().0).join_room("a");
     // The event exceeds the client's window, but it and the reply fit the gateway's send buffer.
     let epoch = gateway.cluster.lock().commit(&["a"], &json!("x".repeat(8_000))).epoch;
-    socket.send_json(json!({ "mutate": {
-        "id": 2, "name": "emit", "session": "0".repeat(32), "epoch": epoch,
-        "firstSentMs": read_unix_time_ms(), "previous": 0, "lowest": 2,
-    } }));
+    send_mutation(&mut socket, epoch);
     wait_until(|| !gateway.cluster.lock().outcomes.is_empty());
     let handle = gateway.handle.take().unwrap();
     let drain = thread::spawn(|| handle.drain());
@@ -119,4 +125,25 @@ fn a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply() {
     while !read_text().starts_with(r#"{"reply""#) {}
     drop(socket);
     drain.join().unwrap();
+}
+
+/// The test acts as a proxy, which acknowledges the reply long before its slow client has it. nginx closes that client's
+/// socket at the end of its own input, and the client's next ping then discards the rest of the reply.
+#[test]
+#[should_panic(expected = "known issue: a drain ends a connection whose reply a proxy still holds")]
+fn a_drain_keeps_a_socket_open_while_a_proxy_holds_its_reply() {
+    let mut gateway = TestGateway::start(|_| {});
+    let mut socket = gateway.open_listener("a");
+    let epoch = gateway.cluster.lock().commit(&["a"], &json!(0)).epoch;
+    send_mutation(&mut socket, epoch);
+    wait_until(|| !gateway.cluster.lock().outcomes.is_empty());
+    let handle = gateway.handle.take().unwrap();
+    let drain = thread::spawn(|| handle.drain());
+    // The input ends after the close frame, although the client has answered nothing.
+    let stream = socket.0.get_mut();
+    stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    let has_ended = stream.read_to_end(&mut Vec::new()).is_ok();
+    drop(socket);
+    drain.join().unwrap();
+    assert!(!has_ended, "known issue: a drain ends a connection whose reply a proxy still holds");
 }
