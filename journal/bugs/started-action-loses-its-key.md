@@ -10,6 +10,6 @@
 
 `schedule` with the key of a started action still adds an occurrence. Replacing it would drop its handler, and ignoring the call would drop a request with newer arguments.
 
-**Cost.** `ctx.tasks.get` makes a second search for a missing key if the application has integrations, and now returns an action in flight. The new key needs cluster version 2. An occurrence that was claimed before then is listed under its key, but commands need its id.
+**Cost.** `ctx.tasks.get` makes a second search for a missing key if the application has integrations, and now returns an action in flight. The new key needs cluster version 2. [A local index](action-started-before-finalization-has-no-key.md) finds an occurrence that was claimed before then.
 
 **Tests.** `an_action_in_flight_is_not_listed_as_failed`, `a_started_action_is_listed_under_its_key`, `a_key_names_its_action_until_the_handler_has_committed`, and the console's `a recurring task that has used all its attempts is listed as failed`.

@@ -15,6 +15,7 @@ use crate::store::{
     HISTORY_GAPS_TREE, HISTORY_TREE, LEGACY_HISTORY_TREES, METADATA_TREE, OUTCOME_EXPIRY_TREE, ReadStore,
     SUBJECT_BYTES_TREE, TreeId, Trees, TreesLoader, WriteStore,
 };
+use crate::tasks::index_unkeyed_actions;
 use crate::version::sum_entry_hashes;
 
 /// Why pieces are not a state.
@@ -109,6 +110,9 @@ impl StateLoader {
         let hash_offsets =
             stored_hashes.iter().map(|hash| hash.wrapping_sub(hash_upgraded_trees(&trees))).collect();
         let deployment = Deployment::load(&trees)?;
+        if deployment.catalog.has_integrations() {
+            index_unkeyed_actions(&mut trees);
+        }
         Ok(State::from_parts(trees, history, metadata, deployment, hash_offsets))
     }
 }

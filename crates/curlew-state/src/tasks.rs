@@ -16,10 +16,12 @@ use crate::batch::ApplyRules;
 use crate::encoding::{build_numbered_key, decode_value, encode_value};
 use crate::failed_tasks::{insert_failed_task, remove_failed_task};
 use crate::size_limit::count_entry_bytes;
-use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, WriteStore};
+use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE, Trees, UNKEYED_ACTIONS_TREE, WriteStore};
 
 /// A delayed task catches up only while fewer than this many of its later occurrences are due.
 const MAX_CATCH_UP_COUNT: usize = 4;
+/// The first byte of an encoded `TaskKey::Unkeyed`.
+const UNKEYED_TAG: u8 = 1;
 
 /// A task's key that owns its text.
 pub type TaskKey = TaskKeyOf<Arc<str>>;
@@ -314,22 +316,54 @@ pub(crate) fn read_task(store: &impl ReadStore, key: &TaskKey) -> Option<Task> {
     store.get(TASKS_TREE, &encode_value(key)).map(decode_value)
 }
 
-/// Returns up to `max_count` claimed occurrences of the actions that were scheduled with `key`.
+/// Returns up to `max_count` claimed occurrences of the actions that were scheduled with `key`. Only with `reads_unkeyed`
+/// it includes those that cluster version 1 has claimed.
+///
+/// No record reports its writes to `UNKEYED_ACTIONS_TREE`. A tracked read needs none, because each entry begins after a
+/// write to the task `TaskKey::Named(key)`, and ends with a write to its own task.
 pub(crate) fn list_started_actions(
     store: &impl ReadStore,
     key: &str,
     max_count: usize,
+    reads_unkeyed: bool,
 ) -> Vec<(TaskKey, Task)> {
     let encode_key = |seq| encode_value(&TaskKeyOf::Started { key, seq: Seq(seq), index: 0 });
     // The encodings of 0 and `u64::MAX` sort before and after those of all other numbers.
     let (start, end) = (encode_key(0), [&encode_key(u64::MAX)[..], &[0xff]].concat());
-    let mut cursor = store.range(TASKS_TREE, KeyRange::between(&start, &end), Direction::Ascending);
     let mut tasks = Vec::new();
-    while let Some((key, task)) = cursor.get_entry().filter(|_| tasks.len() < max_count) {
-        tasks.push((decode_value(key), decode_value(task)));
-        cursor.advance();
+    for tree in reads_unkeyed.then_some(UNKEYED_ACTIONS_TREE).into_iter().chain([TASKS_TREE]) {
+        let mut cursor = store.range(tree, KeyRange::between(&start, &end), Direction::Ascending);
+        while let Some((key, task)) = cursor.get_entry().filter(|_| tasks.len() < max_count) {
+            match decode_value(key) {
+                TaskKey::Started { seq, index, .. } if tree == UNKEYED_ACTIONS_TREE => {
+                    let key = TaskKey::Unkeyed { seq, index };
+                    tasks.extend(read_task(store, &key).map(|task| (key, task)));
+                }
+                key => tasks.push((key, decode_value(task))),
+            }
+            cursor.advance();
+        }
     }
     tasks
+}
+
+/// Returns the key in `UNKEYED_ACTIONS_TREE` of the encoded `task` at the encoded `task_key`, if it needs an entry.
+#[inline]
+pub(crate) fn build_unkeyed_action_key(task_key: &[u8], task: Option<&[u8]>) -> Option<Vec<u8>> {
+    let task = task.filter(|_| task_key.first() == Some(&UNKEYED_TAG))?;
+    // These are the first six fields of `Task`.
+    let (.., recurrence): (Option<u64>, TaskId, &[u8], u64, u32, Recurrence) = decode_value(task);
+    let key = recurrence.get_claimed_key()?;
+    let TaskKey::Unkeyed { seq, index } = decode_value(task_key) else { return None };
+    Some(encode_value(&TaskKeyOf::Started { key, seq, index }).to_vec())
+}
+
+/// Builds the `UNKEYED_ACTIONS_TREE` of a loaded state.
+pub(crate) fn index_unkeyed_actions(trees: &mut Trees) {
+    let (mut index_keys, range) = (Vec::new(), KeyRange::between(&[UNKEYED_TAG], &[UNKEYED_TAG + 1]));
+    (trees.get_tree(TASKS_TREE).range(range, Direction::Ascending))
+        .for_each(|key, task| index_keys.extend(build_unkeyed_action_key(key, Some(task))));
+    index_keys.iter().for_each(|key| trees.write_index_key(UNKEYED_ACTIONS_TREE, key, true));
 }
 
 /// Reads the task that a key of `TASKS_BY_TIME_TREE` ends with.
@@ -346,7 +380,7 @@ pub(crate) fn read_due_task(store: &impl ReadStore, catalog: &Catalog, encoded_k
     }
 }
 
-/// Replaces or removes a task and its time index entry. Returns by how much that grows the data, at most.
+/// Replaces or removes a task and its index entries. Returns by how much that grows the data, at most.
 pub(crate) fn write_task(store: &mut impl WriteStore, key: &TaskKey, task: Option<&Task>) -> i64 {
     write_encoded_task(store, &encode_value(key), task.map(encode_value).as_deref(), ApplyRules::Current)
 }
@@ -365,12 +399,18 @@ pub(crate) fn write_encoded_task(
             + count_entry_bytes(run_at_ms.map(|_| size_of::<u64>() + key.len()))
     };
     let mut growth_bytes = count_bytes(task, run_at_ms);
+    let (action_key, mut old_action_key) = (build_unkeyed_action_key(key, task), None);
     store.update(TASKS_TREE, key, |old_task| {
+        old_action_key = build_unkeyed_action_key(key, old_task);
         old_run_at_ms = old_task.and_then(decode_value);
         was_failed = old_task.is_some() && old_run_at_ms.is_none();
         growth_bytes -= count_bytes(old_task, old_run_at_ms);
         task.into()
     });
+    if action_key != old_action_key {
+        old_action_key.iter().for_each(|key| store.write_index_key(UNKEYED_ACTIONS_TREE, key, false));
+        action_key.iter().for_each(|key| store.write_index_key(UNKEYED_ACTIONS_TREE, key, true));
+    }
     if let Some(run_at_ms) = old_run_at_ms {
         store.write_index_key(TASKS_BY_TIME_TREE, &build_numbered_key(run_at_ms, key), false);
     }

@@ -15,7 +15,7 @@ use crate::metadata::{Metadata, read_ended_branches};
 use crate::outcomes::{self, Admission, Outcome};
 use crate::rows::{get_table_tree, read_serial};
 use crate::size_limit::{SizeLimit, count_data_bytes};
-use crate::store::{HISTORY_GAPS_TREE, HISTORY_TREE, TreeId, UndoLog};
+use crate::store::{HISTORY_GAPS_TREE, HISTORY_TREE, TreeId, UNKEYED_ACTIONS_TREE, UndoLog};
 use crate::{BatchId, CallOrigin, ReadTracker, StateConfig, Transaction};
 
 /// The entries that one thread hashes at a time, at most and on average.
@@ -139,9 +139,9 @@ impl Version {
         self.0.deployment.staged.as_deref()
     }
 
-    /// Returns every tree that has entries, by ascending id. Together they are the replicated state, which lacks the history.
+    /// Returns every replicated tree that has entries, by ascending id. Together they are the state, without the history.
     pub fn trees(&self) -> impl Iterator<Item = (TreeId, TreeView<'_>)> {
-        self.0.trees.list_trees()
+        self.0.trees.list_trees().filter(|(id, _)| *id != UNKEYED_ACTIONS_TREE)
     }
 
     /// Returns the trees of a checkpoint, in the ascending order in which it must scan them.

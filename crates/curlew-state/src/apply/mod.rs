@@ -25,9 +25,10 @@ use crate::metadata::Metadata;
 use crate::outcomes::OutcomeAccounting;
 use crate::read_set::{TreeSet, WrittenKeys};
 use crate::store::{
-    DeferringStore, KeyList, Partitions, ReadStore, ReplacedValues, TASKS_TREE, Trees, write_prefetched,
+    DeferringStore, KeyList, Partitions, ReadStore, ReplacedValues, TASKS_TREE, Trees, UNKEYED_ACTIONS_TREE,
+    write_prefetched,
 };
-use crate::tasks::write_encoded_task;
+use crate::tasks::{build_unkeyed_action_key, write_encoded_task};
 
 /// The expired outcomes that each record and each event may remove. Each
 /// adds at most two entries, so removal keeps up even when the load drops.
@@ -145,7 +146,12 @@ fn write_tasks(trees: &mut Forest, batch: &BatchView<'_>, mut values: Option<&mu
     let writes = batch.task_writes.iter().map(|write| (TASKS_TREE, write.key, write));
     write_prefetched(trees, writes, |trees, _, key, write| {
         if let Some(values) = &mut values {
-            values.push_value(write.record_index, TASKS_TREE, key, trees.get(TASKS_TREE, key));
+            let old_task = trees.get(TASKS_TREE, key);
+            values.push_value(write.record_index, TASKS_TREE, key, old_task);
+            // A past state needs no undo of an added entry, because it lacks that entry's task.
+            if let Some(action_key) = build_unkeyed_action_key(key, old_task) {
+                values.push_value(write.record_index, UNKEYED_ACTIONS_TREE, &action_key, Some(&[]));
+            }
         }
         write_encoded_task(
             &mut DeferringStore { trees, index_writes: &mut index_writes },

@@ -76,6 +76,10 @@ pub const PAUSES_TREE: TreeId = 40;
 pub(crate) const STAGED_TASKS_TREE: TreeId = 48;
 /// The same for `TASKS_BY_TIME_TREE`.
 pub(crate) const STAGED_TASKS_BY_TIME_TREE: TreeId = 49;
+/// The `TaskKey::Started` of each keyed action that cluster version 1 has claimed, and so stored under `TaskKey::Unkeyed`.
+/// Each node derives it from its tasks. Release 0.4.0 lacks it, so no record, hash, checkpoint or data size includes it.
+/// A deploy can drop a task without its entry, which then stays until the state is loaded again.
+pub(crate) const UNKEYED_ACTIONS_TREE: TreeId = 50;
 /// Lower ids are reserved for system trees, which include those of [`BuiltinTable`](crate::BuiltinTable).
 /// Tables and indexes have the rest.
 pub(crate) const FIRST_APPLICATION_TREE: TreeId = 64;

@@ -20,7 +20,7 @@ use crate::deploy::{DeployStep, read_progress};
 use crate::encoding::{Key, build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::outcomes::get_last_call_number;
 use crate::store::{ReadStore, TASKS_BY_TIME_TREE, TASKS_TREE};
-use crate::tasks::{list_started_actions, read_task};
+use crate::tasks::read_task;
 use crate::{Effect, Recurrence, Task, TaskKey};
 
 /// The size at which a page takes no further task or row.
@@ -163,7 +163,7 @@ impl Transaction<'_> {
         let mut tasks =
             Vec::from_iter(key.clone().and_then(|key| read_task(&self.source, &key).map(|task| (key, task))));
         if let Some(TaskKey::Named(key)) = key {
-            tasks.extend(list_started_actions(&self.source, &key, MAX_TASKS_PER_PAGE));
+            tasks.extend(self.list_claimed_occurrences(&key, MAX_TASKS_PER_PAGE));
         }
         let is_listed =
             |task: &Task| fingerprint.as_ref().is_none_or(|expected| *expected == compute_fingerprint(task));

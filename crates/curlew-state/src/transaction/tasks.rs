@@ -2,15 +2,17 @@
 
 use curlew_types::limits::MAX_IDENTIFIER_BYTES;
 use curlew_types::msgpack::MAX_SAFE_INTEGER;
-use curlew_types::{CallError, CronSchedule, DEFAULT_TIME_ZONE, Dialect, TaskId, check_value};
+use curlew_types::{
+    CallError, ClusterVersion, CronSchedule, DEFAULT_TIME_ZONE, Dialect, TaskId, check_value,
+};
 
 use super::actions::{create_action_recurrence, queue_occurrence};
-use super::{Buffers, Resource, Transaction, convert_type_error, create_invalid_value_error};
+use super::{Buffers, Resource, Source, Transaction, convert_type_error, create_invalid_value_error};
 use crate::batch::ApplyRules;
 use crate::encoding::{Value, decode_value, encode_value};
-use crate::store::{ReadStore, TASKS_TREE};
+use crate::store::{ReadStore, TASKS_TREE, UNKEYED_ACTIONS_TREE};
 use crate::tasks::{TaskKeyOf, TaskOf, list_started_actions, read_task, write_encoded_task};
-use crate::{Overlay, Recurrence, Task, TaskKey, TaskOccurrence};
+use crate::{Overlay, Recurrence, Task, TaskKey, TaskOccurrence, Version};
 
 /// When a task runs. Without `at_ms` and `delay_ms`, it first runs after `every_ms`, or else at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -179,6 +181,21 @@ impl Transaction<'_> {
         Ok(exists)
     }
 
+    /// Returns up to `max_count` claimed occurrences of the actions that were scheduled with `key`.
+    pub(super) fn list_claimed_occurrences(&self, key: &str, max_count: usize) -> Vec<(TaskKey, Task)> {
+        // Only cluster version 1 adds entries, so a later empty tree need not enlarge the read set.
+        let may_have_entries = |version: &Version| {
+            version.get_cluster_version() < ClusterVersion::SECOND
+                || !version.store().get_tree(UNKEYED_ACTIONS_TREE).is_empty()
+        };
+        let reads_unkeyed = match &self.source {
+            Source::Version(version, _) => may_have_entries(version),
+            Source::Overlay(overlay) => may_have_entries(overlay.base()),
+            Source::Past(_) => true,
+        };
+        list_started_actions(&self.source, key, max_count, reads_unkeyed)
+    }
+
     /// Returns the pending or failed task with `key`. It counts as reading one row. A running task
     /// finds its next occurrence under its own key, if it has one. Without a task, it returns a started action with that key.
     pub fn get_task(&mut self, key: &str) -> Result<Option<Task>, CallError> {
@@ -187,7 +204,7 @@ impl Transaction<'_> {
         let find_started_action = || {
             self.catalog
                 .has_integrations()
-                .then(|| list_started_actions(&self.source, key, 1))?
+                .then(|| self.list_claimed_occurrences(key, 1))?
                 .pop()
                 .map(|(_, task)| task)
         };

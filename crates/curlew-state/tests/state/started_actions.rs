@@ -1,11 +1,11 @@
 //! The occurrences of actions that have started, or may have: what deploys, admins and restores do to them.
 
-use curlew_state::{DeployAdvance, Overlay, ScheduleOptions, StateConfig};
+use curlew_state::{DeployAdvance, Overlay, ScheduleOptions, StateConfig, Transaction, Version};
 use curlew_types::http::AttemptOutcome;
 use curlew_types::http::HttpResponse;
 use curlew_types::internal_calls::{ClaimId, FinishArguments};
 use curlew_types::limits::MAX_FAILED_UNKEYED_TASKS;
-use curlew_types::{CallError, CallResult, Payload};
+use curlew_types::{CallError, CallResult, ClusterVersion, Payload};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
@@ -340,4 +340,97 @@ fn an_occurrence_is_uncertain_after_a_recovery_at_the_first_cluster_version() {
     fixture.drain();
     let (_, is_uncertain) = run_conflicting_attempts(&mut fixture);
     assert!(is_uncertain, "known issue: a recovery at the first cluster version stores no time");
+}
+
+fn is_order_found(transaction: &mut Transaction<'_>) -> bool {
+    assert_eq!(transaction.get_task("orde").unwrap(), None);
+    transaction.get_task("order").unwrap().is_some()
+}
+
+/// Checks the lookup of the key `order` with the pending records, after applying them, and after loading a checkpoint.
+#[track_caller]
+fn check_order_lookup(fixture: &mut Fixture, is_expected: bool) {
+    assert_eq!(fixture.execute(is_order_found), is_expected, "on the overlay");
+    let version = fixture.drain();
+    let copy = load_copy(&version).publish();
+    assert_eq!(is_order_found(&mut version.begin(0)), is_expected, "on the applied state");
+    assert_eq!(is_order_found(&mut copy.begin(0)), is_expected, "on the loaded state");
+    assert_eq!(copy.compute_hash(), version.compute_hash());
+}
+
+fn claim_at_first_cluster_version(config: StateConfig) -> Fixture {
+    let mut fixture = queue_occurrence(Fixture::at_first_cluster_version(config), Some("order"));
+    claim_attempt(&mut fixture);
+    fixture
+}
+
+#[test]
+fn a_key_finds_an_occurrence_that_was_claimed_at_the_first_cluster_version() {
+    let steps: [fn(&mut Fixture); 7] = [
+        |_| {},
+        |fixture| finish_attempt(fixture, 429, false),
+        |fixture| _ = run_builtin(fixture, "$retryTask", json!({ "id": "key:order" })).unwrap(),
+        |fixture| run_due_task(fixture, Ok(Payload::NULL)),
+        claim_attempt,
+        |fixture| finish_attempt(fixture, 200, false),
+        |fixture| {
+            for _ in 0..2 {
+                fixture.time_ms += 5_000;
+                run_due_task(fixture, create_failure());
+            }
+        },
+    ];
+    for finalization_index in 0..=steps.len() {
+        let mut fixture = claim_at_first_cluster_version(StateConfig::default());
+        for (index, run_step) in steps.iter().enumerate() {
+            if index == finalization_index {
+                fixture.overlay.commit_cluster_version(fixture.time_ms, ClusterVersion::SECOND);
+            }
+            run_step(&mut fixture);
+            check_order_lookup(&mut fixture, true);
+        }
+        run_builtin(&mut fixture, "$cancelTask", json!({ "id": "key:order" })).unwrap();
+        check_order_lookup(&mut fixture, false);
+    }
+}
+
+/// A node of release 0.4.0 has no such index, and must have the same hash, checkpoint and data size.
+#[test]
+fn the_index_of_those_occurrences_is_not_replicated_and_ends_with_them() {
+    let mut fixture = claim_at_first_cluster_version(StateConfig::default());
+    let count_local_trees = |version: Version| version.store().list_trees().count() - version.trees().count();
+    assert_eq!(count_local_trees(fixture.drain()), 1);
+    finish_attempt(&mut fixture, 200, true);
+    check_order_lookup(&mut fixture, false);
+    assert_eq!(count_local_trees(fixture.drain()), 0);
+}
+
+#[test]
+fn a_deploy_keeps_or_drops_such_an_occurrence_with_its_key() {
+    for has_backfill in [false, true] {
+        let mut fixture = claim_at_first_cluster_version(create_config(has_backfill));
+        let arguments = json!([{ "name": "id", "type": { "default": { "type": "int", "value": 1 } } }]);
+        fixture.deploy(declare_action(Some(arguments)), &[]).unwrap();
+        check_order_lookup(&mut fixture, true);
+        let arguments = json!([{ "name": "id", "type": "string" }]);
+        fixture.deploy(declare_action(Some(arguments)), &["charge.started"]).unwrap();
+        check_order_lookup(&mut fixture, false);
+    }
+}
+
+#[test]
+fn a_past_state_finds_such_an_occurrence_until_its_handler_commits() {
+    let mut fixture = Fixture::at_first_cluster_version(StateConfig::default());
+    let mut manifest = declare_action(Some(json!([])));
+    manifest["rooms"][0]["access"] = "function".into();
+    fixture.deploy(manifest, &[]).unwrap();
+    let deploy_seq = fixture.drain().seq();
+    schedule_task(&mut fixture, "charge", Some("order"), 0);
+    run_due_task(&mut fixture, Ok(Payload::NULL));
+    claim_attempt(&mut fixture);
+    let claim_seq = fixture.drain().seq();
+    finish_attempt(&mut fixture, 200, true);
+    let version = fixture.drain();
+    assert_eq!(version.read_past_state(deploy_seq, is_order_found), Some(false));
+    assert_eq!(version.read_past_state(claim_seq, is_order_found), Some(true));
 }
