@@ -118,7 +118,7 @@ pub struct ServerOptions {
     #[arg(long, env = "CURLEW_MAX_CALLS_PER_S", value_name = "COUNT", default_value_t = DEFAULT_MAX_CALLS_PER_S)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub max_calls_per_s: u32,
-    /// The same limit for joins, resumes and token refreshes.
+    /// The same limit for joins, resumes, watches and token refreshes.
     #[arg(long, env = "CURLEW_MAX_JOINS_PER_S", value_name = "COUNT", default_value_t = DEFAULT_MAX_JOINS_PER_S)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub max_joins_per_s: u32,
@@ -156,7 +156,7 @@ pub struct ServerOptions {
 /// The flags that make a process accept an outside login service's tokens.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LoginOptions {
-    /// A JSON list of outside login services, each with issuer, jwksUrl and audience, and optionally rolesClaim and subjectPrefix.
+    /// A JSON list of outside login services, each with issuer, jwksUrl and audience, and optionally rolesClaim, rolePrefix and subjectPrefix.
     #[arg(long, env = "CURLEW_LOGIN_FILE", value_name = "FILE")]
     pub login_file: Option<PathBuf>,
     /// The JSON Web Key Set of an outside login service. Its tokens never grant the admin role.

@@ -45,7 +45,7 @@ enum Command {
     Dev(dev::Options),
     /// Run an application's tests, without a cluster
     Test(test::Options),
-    /// Write an application's typed calls and rooms for TypeScript or Python
+    /// Write an application's typed calls and rooms for TypeScript, Python or Kotlin
     Codegen(codegen::Options),
     /// Write the sources of @curlew/server and @curlew/client into an application
     Vendor(vendor::Options),
