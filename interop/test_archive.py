@@ -366,8 +366,8 @@ def test_a_restore_reuses_no_serial_key_of_another_timeline(ledger: Ledger, tmp_
     for new_timeline, restored_timeline in enumerate((1, 2, 1), start=3):
         restore_timeline(restored_timeline)
         add_note(new_timeline)
-    assert [key >> 32 for key in keys[:2]] == [0, 1]
-    assert all(later >> 32 > earlier >> 32 for earlier, later in itertools.pairwise(keys))
+    assert keys[0] == 1
+    assert all(later >= earlier + 2**32 for earlier, later in itertools.pairwise(keys))
 
 
 def test_retain_removes_old_points_and_keeps_the_whole_window(ledger: Ledger, target: str) -> None:

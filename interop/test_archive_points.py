@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from cluster import Cluster, run_nodes, wait_until
+from cluster import Cluster, run_cluster, run_nodes, wait_until
 from fault_library import FaultLibrary
-from known_issues import poll_condition, run_faulty_ledger, run_plain_ledger
+from known_issues import check_known_issue, mark_known_issue, poll_condition, run_faulty_ledger, run_plain_ledger
 from test_archive import (
     Ledger,
     assert_export_fails,
@@ -25,6 +25,10 @@ from test_archive import (
 )
 
 HOUR_S = 3600
+ENDLESS_APPLICATION = """
+import { mutation } from "@curlew/server";
+export const runForever = mutation({ handler() { for (;;); } });
+"""
 
 
 def read_time_ms() -> int:
@@ -170,3 +174,53 @@ def test_a_time_that_a_fast_clock_has_skipped_exports_no_earlier_state(tmp_path:
         wait_until(is_ahead, "a record has the time of the fast clock")
         wait_for_archive(target, max(ledger.calls))
     assert_export_fails(target, "clock was ahead", f"--until={format_time(read_time_ms() + 5000)}")
+
+
+@mark_known_issue
+def test_the_end_of_an_archive_does_not_pass_the_time_of_a_running_call(tmp_path: Path) -> None:
+    """An export at the end's time would lack the call's record, and a later one at that time would have it."""
+    target, application = str(tmp_path / "archive"), tmp_path / "application"
+    application.mkdir()
+    (application / "app.ts").write_text(ENDLESS_APPLICATION)
+    cluster = create_cluster(tmp_path / "source", 1)
+    cluster.node_flags = ["--query-threads=2", "--speculation-threads=0"]
+    with run_cluster(cluster, str(application)), follow_cluster(cluster, target), ThreadPoolExecutor() as pool:
+        wait_for_archive(target, 0)
+
+        def has_late_record() -> bool:
+            call, ends = pool.submit(cluster.try_command, "call", "runForever"), []
+            while not call.done():
+                ends.append(list_timelines(target)[-1]["end"])
+            record = parse_lines(cluster.run_command("log"))[-1]
+            return any(end["seq"] < record["seq"] and end["time"] >= format_time(record["timeMs"]) for end in ends)
+
+        # On a busy machine, the backup may not read during a call.
+        check_known_issue(not any(has_late_record() for _ in range(40)), "a record has committed behind the end")
+
+
+@mark_known_issue
+def test_a_time_exports_no_later_write_after_a_stall_that_the_backup_did_not_follow(tmp_path: Path) -> None:
+    target = str(tmp_path / "archive")
+    with run_faulty_ledger(tmp_path, 1) as (ledger, faults):
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+        expected_items = ledger.compute_items(ledger.put_item())
+        faults.set_fault("wall_offset_s", -600)
+
+        def is_stalled() -> bool:
+            first_seq = ledger.call_mutation("addNote", text="")
+            time.sleep(0.1)
+            ledger.call_mutation("addNote", text="")
+            records = parse_lines(ledger.cluster.run_command("log", f"--from={first_seq}"))
+            return bool(records[0]["timeMs"] == records[-1]["timeMs"])
+
+        wait_until(is_stalled, "cluster time stands still")
+        time_ms = read_time_ms()
+        time.sleep(0.1)
+        ledger.call_mutation("deleteItems")
+        faults.clear_fault("wall_offset_s")
+        wait_until(lambda: not is_stalled(), "cluster time advances")
+        ledger.cluster.run_command("backup", target, "--retain=1h")
+    result = run_offline("export", "items", f"--from-backup={target}", f"--until={format_time(time_ms)}")
+    is_refused = "is uncertain" in result.stderr
+    assert is_refused or result.returncode == 0, result.stderr
+    check_known_issue(is_refused or parse_items(result.stdout) == expected_items, "the export has a later write")

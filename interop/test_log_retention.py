@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from cluster import create_session, run_cluster, wait_until
-from known_issues import poll_condition, run_faulty_ledger, wait_for_nodes
+from known_issues import check_known_issue, mark_known_issue, poll_condition, run_faulty_ledger, wait_for_nodes
 from test_archive import Ledger, create_cluster, parse_lines, run_offline
 
 
@@ -86,3 +86,20 @@ def test_a_record_expires_although_its_node_restarts_often(tmp_path: Path) -> No
             wait_for_nodes(cluster)
             cluster.run_command("call", "addNote", '{"text": ""}')
         assert poll_condition(lambda: "log_compacted" in cluster.try_command("log", f"--from={seq}").stderr, 90)
+
+
+@mark_known_issue
+def test_a_record_expires_although_its_node_never_serves_for_a_minute(tmp_path: Path) -> None:
+    with run_faulty_ledger(tmp_path, 1, "--log-retention-time=1h") as (ledger, faults), faults.preload_library():
+        cluster, seq = ledger.cluster, ledger.put_item()
+
+        def is_expired() -> bool:
+            return "log_compacted" in cluster.try_command("log", f"--from={seq}").stderr
+
+        for hour_count in (2, 4, 6, 8):
+            cluster.stop_node(0, signal.SIGTERM)
+            faults.set_fault("wall_offset_s", hour_count * 3600)
+            cluster.start_node(0)
+            wait_for_nodes(cluster)
+            cluster.run_command("call", "addNote", '{"text": ""}')
+        check_known_issue(poll_condition(is_expired, 4), "the log has a record of 8 times --log-retention-time ago")

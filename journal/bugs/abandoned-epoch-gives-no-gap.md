@@ -65,6 +65,7 @@ member has rejoined, or from an operator who names the epoch, which `unknown_epo
 |---|---|
 | `a_cursor_of_an_abandoned_recovery_gets_a_gap_notice` | The one above |
 | `a_cursor_of_a_recovery_that_the_majority_outlived_gets_a_gap_notice` | The original majority serves on. Those nodes equal lost members that run beside a recovery which is in use. |
-| `a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of` | Both recoveries skip to the same block. The second has the files and messages of a first one. A skip that depends on the time was not tried here. |
+
+The serial keys of the two recoveries [now differ](separate-recoveries-share-serial-keys.md).
 
 `end_to_end::no_client_or_gateway_moves_between_two_separate_recoveries` fails with the attempt.

@@ -1,9 +1,10 @@
 //! Skips the serial keys that a recovery under release 0.3.0 or earlier may have lost. Those releases skipped none.
 
-use curlew_types::{Branch, Payload};
+use curlew_types::Branch;
 
+use crate::Overlay;
 use crate::rows::{FUTURE_TABLES, SERIAL_BLOCK_KEY_COUNT, read_serial, skip_serial_keys};
-use crate::{Effect, Origin, Overlay};
+use crate::serial_skips::list_serial_tables;
 
 impl Overlay {
     /// Adds a record that skips a block of keys in every table, and returns true, if such a release has recovered the
@@ -16,12 +17,9 @@ impl Overlay {
         {
             return false;
         }
-        let tables = base.catalog().tables().filter(|table| table.has_serial_key()).map(|table| table.id);
-        for table in Vec::from_iter(tables.chain([FUTURE_TABLES])) {
-            skip_serial_keys(&mut self.store, table, SERIAL_BLOCK_KEY_COUNT);
-            self.effects.push(&Effect::AdvanceSerial { table, serial: read_serial(&self.store, table) });
-        }
-        self.append_record(time_ms, &Origin::Time, &Ok(Payload::NULL));
+        let tables = list_serial_tables(base.catalog());
+        tables.iter().for_each(|table| skip_serial_keys(&mut self.store, *table, SERIAL_BLOCK_KEY_COUNT));
+        self.commit_serials(time_ms, tables);
         true
     }
 }

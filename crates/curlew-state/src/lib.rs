@@ -35,6 +35,7 @@ mod restored_actions;
 mod restored_revocations;
 mod revocations;
 mod rows;
+mod serial_skips;
 mod size_limit;
 mod speculation;
 mod state;
@@ -66,6 +67,7 @@ pub use record::{CallOrigin, CallOriginOf, Effect, Origin, Record, TaskOccurrenc
 pub use response_budget::ResponseBudget;
 pub use restored_revocations::RevocationTimes;
 pub use rows::{SERIAL_BLOCK_KEY_COUNT, decode_skipped_key_count};
+pub use serial_skips::{choose_serial_offset, create_max_offset_decoder};
 pub use size_limit::SizeLimit;
 pub use speculation::{Prediction, SerialCounts, Speculation, SpeculationError, Speculator};
 pub use state::State;

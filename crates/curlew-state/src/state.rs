@@ -15,6 +15,7 @@ use crate::outcomes::OutcomeAccounting;
 use crate::pauses::{is_paused, write_pause, write_restore_pause};
 use crate::read_set::TreeSet;
 use crate::revocations::apply_revocation;
+use crate::serial_skips::{add_pending_recoveries, list_serial_tables, skip_keys_of_tables};
 use crate::store::{METADATA_TREE, Trees, UndoChunk, UndoLog, WriteStore, list_changed_trees};
 use crate::{Applied, AppliedRecords, Batch, BatchError, BatchId, Effect, StateConfig, Version, rows};
 
@@ -102,30 +103,23 @@ impl State {
     }
 
     /// Makes every present and future table skip `block_count` blocks of serial keys, because lost records may have assigned them.
-    /// It adds no record, so it is only for the start of an epoch.
+    /// It adds no record, so it is only for the start of an epoch. [`crate::Overlay::commit_recovery_serial_skip`] skips more.
     pub fn advance_serial_keys(&mut self, block_count: u16) {
         let key_count = u64::from(block_count) * rows::SERIAL_BLOCK_KEY_COUNT;
-        self.update_serials(|trees, table| rows::skip_serial_keys(trees, table, key_count));
+        for table in list_serial_tables(&self.deployment.catalog) {
+            rows::skip_serial_keys(&mut self.trees, table, key_count);
+        }
+        if self.metadata.cluster_version >= ClusterVersion::SECOND {
+            add_pending_recoveries(&mut self.trees, block_count);
+        }
     }
 
     /// Like [`Self::advance_serial_keys`], for a restore, which skips any number of keys.
     /// With `is_from_block_start`, they count from the start of the block that a table is in, so that two states of one
     /// cluster get the same keys for the same `key_count`. That must then be two blocks or more.
     pub fn skip_serial_keys(&mut self, key_count: u64, is_from_block_start: bool) {
-        let offset = rows::read_serial(&self.trees, rows::FUTURE_TABLES);
-        self.update_serials(|trees, table| {
-            let used_count =
-                (rows::read_serial(trees, table) - offset).max(0) as u64 % rows::SERIAL_BLOCK_KEY_COUNT;
-            let key_count = key_count.saturating_sub(if is_from_block_start { used_count } else { 0 });
-            rows::skip_serial_keys_wrapping(trees, table, key_count);
-        });
-    }
-
-    fn update_serials(&mut self, update: impl Fn(&mut Trees, curlew_types::TableId)) {
-        for table in self.deployment.catalog.tables().filter(|table| table.has_serial_key()) {
-            update(&mut self.trees, table.id);
-        }
-        update(&mut self.trees, rows::FUTURE_TABLES);
+        let tables = list_serial_tables(&self.deployment.catalog);
+        skip_keys_of_tables(&mut self.trees, &tables, key_count, is_from_block_start);
     }
 
     /// Stores the time of a restore without a record, so it is only for a state that no cluster has yet.

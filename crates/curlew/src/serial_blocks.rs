@@ -2,7 +2,10 @@
 //! restore beside the backup, and those that it cannot know of, by the time.
 
 use curlew_archive::{Store, Timeline, list_timelines};
-use curlew_state::{SERIAL_BLOCK_KEY_COUNT, SERIALS_TREE, decode_skipped_key_count};
+use curlew_state::{
+    SERIAL_BLOCK_KEY_COUNT, SERIALS_TREE, choose_serial_offset, create_max_offset_decoder,
+    decode_skipped_key_count,
+};
 use curlew_storage::Checkpoint;
 
 use crate::backup_source::{find_base_entry, find_tree_entry};
@@ -14,21 +17,6 @@ const FILE_PREFIX: &str = "restored-";
 /// The block of the greatest key. A file with a greater number comes from a wrong clock, and is ignored.
 const MAX_BLOCK: u32 = 1 << 21;
 
-/// The *offset* of a state is the number of keys that it has skipped since its cluster's creation. A restore raises it to
-/// at least this many for each millisecond since [`FIRST_TIME_MS`], which no table's inserts keep up with. The keys then
-/// last for 139 years.
-const KEYS_PER_MS: u64 = 2048;
-/// 2026-01-01T00:00:00Z
-const FIRST_TIME_MS: u64 = 1_767_225_600_000;
-
-/// Returns the offset of a restore at `time_ms`, which is a block or more past `max_known_offset`. It adds only whole
-/// blocks to the time's offset, so that two copies of one target give different offsets.
-fn choose_offset(time_ms: u64, max_known_offset: u64) -> u64 {
-    let time_offset = time_ms.saturating_sub(FIRST_TIME_MS).saturating_mul(KEYS_PER_MS);
-    let missing_count = (max_known_offset + SERIAL_BLOCK_KEY_COUNT).saturating_sub(time_offset);
-    time_offset + missing_count.next_multiple_of(SERIAL_BLOCK_KEY_COUNT)
-}
-
 /// Returns how many keys a restore of `checkpoint` from `store` at `time_ms` skips: `requested_count` blocks, or else
 /// enough to pass every earlier restore and recovery.
 /// A read-only backup must still restore, so a failure to store the block's number is only reported.
@@ -39,11 +27,13 @@ pub async fn reserve_serial_blocks(
     time_ms: u64,
 ) -> anyhow::Result<u64> {
     let restored_offset = find_tree_entry(checkpoint, SERIALS_TREE, decode_skipped_key_count)?.unwrap_or(0);
-    let (mut first_block_offset, mut max_state_offset) = (restored_offset, restored_offset);
+    let mut max_state_offset =
+        find_tree_entry(checkpoint, SERIALS_TREE, create_max_offset_decoder(time_ms))?.unwrap_or(0);
+    let mut first_block_offset = restored_offset;
     if store.is_archive().await? {
         first_block_offset = 0;
         for timeline in list_timelines(store).await? {
-            max_state_offset = max_state_offset.max(find_timeline_offset(store, &timeline).await);
+            max_state_offset = max_state_offset.max(find_timeline_offset(store, &timeline, time_ms).await);
         }
     }
     loop {
@@ -54,7 +44,7 @@ pub async fn reserve_serial_blocks(
                 let max_offset =
                     max_state_offset.max(first_block_offset + max_block * SERIAL_BLOCK_KEY_COUNT);
                 // The keys count from the start of a table's block, of which it may have used nearly all.
-                choose_offset(time_ms, max_offset) + SERIAL_BLOCK_KEY_COUNT
+                choose_serial_offset(time_ms, max_offset) + SERIAL_BLOCK_KEY_COUNT
             }
         };
         let block = (offset - first_block_offset).div_ceil(SERIAL_BLOCK_KEY_COUNT);
@@ -74,11 +64,12 @@ async fn find_max_restore_block(store: &Store) -> anyhow::Result<u32> {
     Ok(blocks.filter(|block| *block <= MAX_BLOCK).max().unwrap_or(0))
 }
 
-/// Returns the offset of `timeline`, or 0 with a warning if it has no readable base. Damage to one timeline must not
+/// Returns the offset of `timeline` by `time_ms`, or 0 with a warning if it has no readable base. Damage to one timeline must not
 /// prevent the restore of another.
-async fn find_timeline_offset(archive: &Store, timeline: &Timeline) -> u64 {
+async fn find_timeline_offset(archive: &Store, timeline: &Timeline, time_ms: u64) -> u64 {
+    let decode_offset = create_max_offset_decoder(time_ms.max(timeline.end.time_ms));
     let bases = timeline.bases.iter().rev();
-    match find_base_entry(archive, timeline.name, bases, SERIALS_TREE, decode_skipped_key_count).await {
+    match find_base_entry(archive, timeline.name, bases, SERIALS_TREE, decode_offset).await {
         Some((_, offset)) => offset.unwrap_or(0),
         None => {
             print_notice(format_args!(
@@ -87,31 +78,5 @@ async fn find_timeline_offset(archive: &Store, timeline: &Timeline) -> u64 {
             ));
             0
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const DAY_MS: u64 = 86_400_000;
-
-    #[test]
-    fn an_offset_passes_the_known_ones_by_a_block_and_differs_for_each_time() {
-        let time_ms = FIRST_TIME_MS + 400 * DAY_MS;
-        let first_offset = choose_offset(time_ms, 0);
-        assert_eq!(choose_offset(time_ms + 1000, 0) - first_offset, 2_048_000);
-        // A cluster may have been recovered 40 times in the day after its restore.
-        assert!(choose_offset(time_ms + DAY_MS, 0) > first_offset + 41 * SERIAL_BLOCK_KEY_COUNT);
-        let [second_offset, copy_offset] =
-            [1, 2].map(|delay_ms| choose_offset(time_ms + delay_ms, first_offset));
-        assert!(second_offset >= first_offset + SERIAL_BLOCK_KEY_COUNT);
-        assert_eq!(copy_offset - second_offset, KEYS_PER_MS);
-    }
-
-    #[test]
-    fn a_clock_in_the_past_still_passes_the_known_offsets() {
-        assert_eq!(choose_offset(0, 0), SERIAL_BLOCK_KEY_COUNT);
-        assert_eq!(choose_offset(0, 5 * SERIAL_BLOCK_KEY_COUNT), 6 * SERIAL_BLOCK_KEY_COUNT);
     }
 }

@@ -107,6 +107,8 @@ pub struct Executor {
     marker_ids: VecDeque<u128>,
     size_limit: Option<SizeLimit>,
     version_raise: Option<VersionRaise>,
+    /// Whether the running pipeline has yet to call [`curlew_state::Overlay::commit_recovery_serial_skip`].
+    may_need_serial_skip: bool,
     version_to_load: Option<Version>,
 }
 
@@ -133,6 +135,7 @@ impl Executor {
             marker_ids: VecDeque::new(),
             size_limit: None,
             version_raise: None,
+            may_need_serial_skip: false,
             version_to_load: None,
         }
     }
@@ -175,6 +178,7 @@ impl Executor {
     ) {
         match &mut self.phase {
             Phase::Starting(permit) if index >= permit.start_index => {
+                self.may_need_serial_skip = true;
                 self.phase =
                     Phase::Running(Box::new(Pipeline::new(*permit, version, self.scheduler.draw_branch())));
             }
@@ -283,6 +287,13 @@ impl Executor {
         // Any other record, even a deploy's, would end the condition for it.
         if step.pipeline.overlay.commit_legacy_serial_skip(time_ms) {
             return true;
+        }
+        // The skip waits for the first call or task, because consensus gives up a recovery only while it has no record.
+        if self.may_need_serial_skip && self.scheduler.has_scheduled_entry() {
+            self.may_need_serial_skip = false;
+            if step.pipeline.overlay.commit_recovery_serial_skip(time_ms) {
+                return true;
+            }
         }
         if self.scheduler.is_deploy_next(&step.pipeline.overlay) {
             return step.pipeline.overlay.is_drained() && self.scheduler.take_first_turn(step);

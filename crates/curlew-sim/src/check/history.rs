@@ -123,7 +123,7 @@ impl History {
                 // Only a restore starts a log after earlier entries.
                 if let Some((_, version)) = self.entries.last().filter(|_| entry.index.0 == 1) {
                     self.state = super::restore::load_backup(version);
-                    self.state.advance_serial_keys(1);
+                    self.state.skip_serial_keys(curlew_state::SERIAL_BLOCK_KEY_COUNT, false);
                     self.state.pause_restored_actions();
                 }
                 if let Some(block_count @ 1..) =

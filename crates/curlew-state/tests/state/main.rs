@@ -19,6 +19,7 @@ mod renames;
 mod replaced_declarations;
 mod replays;
 mod revocations;
+mod serial_skips;
 mod shapes;
 mod size_limit;
 mod speculation;

@@ -1,10 +1,11 @@
 //! The causes of pauses, which release 0.4.0 does not store.
 
 use curlew_state::{Overlay, PAUSES_TREE, StateConfig};
-use curlew_types::Payload;
+use curlew_types::{DESCRIBE_PROCEDURE, Payload};
 use serde_json::{Value, json};
 
 use crate::fixture::*;
+use crate::readers::run_builtin;
 
 fn declare_action() -> Value {
     let mut manifest = create_manifest();
@@ -65,4 +66,27 @@ fn an_admins_pause_does_not_hide_a_restore_from_a_deploy() {
         fixture.deploy(manifest, &[]).unwrap();
         assert_eq!(fixture.drain().is_paused("added"), is_restored);
     }
+}
+
+/// `curlew resume` without a name ends every pause of an action that is not in `retainedPauses`.
+fn list_retained_pauses_after_recovery(mut fixture: Fixture) -> Value {
+    fixture.deploy(declare_action(), &[]).unwrap();
+    let arguments = Payload::from_value(&json!({ "name": "expire" })).unwrap();
+    fixture.execute(|transaction| transaction.run_builtin("$pause", &arguments)).unwrap();
+    fixture.drain();
+    fixture.state.pause_all_actions();
+    let description = run_builtin(&fixture.state.publish(), DESCRIBE_PROCEDURE, json!({}));
+    let description: Value = description.to_value().unwrap();
+    description["retainedPauses"].clone()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recovery at the first cluster version forgets an admin's pause")]
+fn an_admins_pause_outlasts_a_recovery_at_the_first_cluster_version() {
+    assert_eq!(list_retained_pauses_after_recovery(Fixture::new()), json!(["expire"]));
+    assert_eq!(
+        list_retained_pauses_after_recovery(Fixture::at_first_cluster_version(StateConfig::default())),
+        json!(["expire"]),
+        "known issue: a recovery at the first cluster version forgets an admin's pause"
+    );
 }

@@ -54,7 +54,7 @@ fn create_fixture(body_type: &Value) -> Fixture {
     fixture
 }
 
-fn run_builtin(version: &Version, name: &str, arguments: Value) -> Payload {
+pub fn run_builtin(version: &Version, name: &str, arguments: Value) -> Payload {
     version.begin(START_MS).run_builtin(name, &Payload(encode(arguments).into())).unwrap()
 }
 

@@ -169,7 +169,10 @@ async fn wait_for_members(connection: &Connection) -> anyhow::Result<()> {
             Err(error) => error.to_string(),
         };
         if Instant::now() >= deadline {
-            bail!("the backup is restored, but {reason} after {:?}; see `curlew status`", connection.timeout);
+            bail!(
+                "a node has loaded the backup, but {reason} after {:?}; `curlew status` says whether to repeat the restore",
+                connection.timeout
+            );
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

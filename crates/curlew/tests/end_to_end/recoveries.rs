@@ -205,11 +205,10 @@ fn an_export_from_a_sealed_node_says_that_it_is_sealed() {
 
 /// The second node has the files and messages of one that is recovered first.
 #[test]
-#[should_panic(expected = "known issue: two separate recoveries assign one serial key")]
 fn a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of() {
     let (mut cluster, admin) = start_cluster(2);
     cluster.nodes_mut().iter_mut().for_each(|node| node.kill().unwrap());
     let [first_key, second_key] =
         [0, 1].map(|index| recover_and_insert(&mut cluster, &admin, index)["result"]["id"].as_u64().unwrap());
-    assert_ne!(first_key, second_key, "known issue: two separate recoveries assign one serial key");
+    assert!(second_key > first_key, "the second recovery assigns {second_key}, and the first {first_key}");
 }

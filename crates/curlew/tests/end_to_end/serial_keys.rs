@@ -67,10 +67,11 @@ fn a_recovery_with_lost_members_skips_a_block_of_keys_once_on_every_node() {
     cluster.wait_for_statuses("n1 to answer", |statuses| statuses[0].clone()).unwrap();
     cluster.run_admin_command(["recover", "--accept-data-loss", "--lost", "n2,n3"]).unwrap();
     cluster.start_all().unwrap();
-    assert_eq!(create_job(&cluster), BLOCK_KEY_COUNT + 2);
+    let first_key = create_job(&cluster);
+    assert!(first_key >= BLOCK_KEY_COUNT + 2);
 
     cluster.nodes_mut().iter_mut().for_each(|node| node.restart().unwrap());
     cluster.wait_until_ready().unwrap();
-    assert_eq!(create_job(&cluster), BLOCK_KEY_COUNT + 3);
+    assert_eq!(create_job(&cluster), first_key + 1);
     cluster.run_admin_command(["verify"]).unwrap();
 }
