@@ -16,14 +16,14 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A fast clock expires a node's log or kept files at once. | Refuted by a run for one clock. Three fast clocks expire the log. |
 | A repeated `member readmit` says that the cluster lacks no record. | Refuted by runs. |
 | Kept files lose rows after `recover --from`, or a restart during a readmission. | Refuted by runs. |
-| The kept files of a forked log are incomplete. | Not tried. |
+| The kept files of a forked log are incomplete. | Refuted by a run. Two forked nodes, of which one had restarted, each kept all 20 lost writes when `recover` let them rejoin. `member readmit` was not reached, because no majority was left. |
 | A recovery leaves out a recently added member that runs. | Refuted by a run. |
 | A recovery beside a restore, or with directories of 0.3.0, loses rows. | Refuted by runs. |
 | A gateway forgets its epoch after another `--listen`, or beside a damaged file. | [Fixed](bugs/gateway-serves-retired-epoch.md). |
 | `export --local` through a gateway reads a sealed node. | Refuted by a run. |
 | A rolled-back voter that follows a paused, stale leader counts as confirmed. | Not tried. A loss needs five voters and two [undetected rollbacks](bugs/rollback-evidence.md). |
 | After a read error in a fetched checkpoint, the status advises `recover` in place of a restart. | Not tried. By reading, only a start records a read error. |
-| `restore` says "the backup is restored" although its node has crashed, and needs the restore again. | Not tried. By reading, that line is an error, and the node's status says to repeat the restore. |
+| `restore` says "the backup is restored" although its node has crashed, and needs the restore again. | Reproduced in one of six kills, and no loss: the command failed, the status said to repeat the restore, and that gave every row. [The message is corrected](bugs/restore-error-claims-success.md). |
 | A real power loss, or a copy-on-write file system, loses a write. | Not tried. |
 
 ## Backups and the log
@@ -39,7 +39,7 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A node with a fast clock sets the cutoff of `--retain`. | Refuted by runs. |
 | SIGTERM while a base is replaced, or a later timeline's deleted base, gives status 0. | [Fixed](bugs/backup-reports-unrestorable-archive.md). |
 | A time gives later writes beside a slow clock, or another timeline's rows after a prune. | [Fixed](bugs/until-gives-another-point.md). |
-| A record commits behind the archive's head, so one time briefly has two answers. | [Fixed](bugs/until-gives-another-point.md) for slow disks. A record that takes over 250 ms to reach a log remains, by reading, and has no test. |
+| A record commits behind the archive's head, so one time briefly has two answers. | [Fixed](bugs/until-gives-another-point.md) for slow disks. A record that takes over 250 ms to reach a log was reproduced, and is [open](bugs/until-gives-another-point.md#what-remains). |
 | A staging cluster from copied directories or snapshots takes over the archive. | [Open](bugs/restored-copy-takes-over-archive.md). Snapshots were not tried. |
 | A backup without an application, with a large bundle or record, or across dropped fields cannot be restored. | Refuted by runs. |
 | A retired log cursor gets `log_compacted` in place of `failed_precondition`. | Reproduced after a restore, and harmless: that position is gone too, and both errors send the reader to an export. After a recovery, a lost cursor got `failed_precondition`. |
@@ -56,13 +56,14 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A delayed admin request runs after its command has failed. | [Fixed](bugs/late-admin-command.md). |
 | A jump of cluster time beside one slow clock expires outcomes, history and rate windows early. | [Fixed](bugs/slow-clock-among-two-voters.md). |
 | After a forward step of all clocks, a new call gets `call_expired`, and then commits. | Refuted by a run. After each of six steps of two hours, the first attempt's outcome was `unknown`, and its retry committed once. |
+| A valid token gets `token_expired` just after a single node's clock is corrected forward by two hours. | Seen in three runs, and not examined. It is a refusal. A correction by ten minutes gave none. |
 | Many short pauses count towards a call's time limit. | Reproduced, and no wrong answer. A node that ran for 2 ms in every 32 rejected a call of 0.35 s with `time_limit_exceeded`. Calls of up to 0.1 s committed. |
 | A mutation's access function that throws adds a record. | Reproduced, and [open](bugs/throwing-access-function-adds-record.md). |
 | A deploy's list of breaking changes omits a removed or moved endpoint. | Reproduced, and [fixed](bugs/deploy-omits-removed-endpoint.md). |
 | An endpoint's `Vary` header is replaced. | Reproduced, and [fixed](bugs/endpoint-loses-vary-header.md). |
 | A deploy does not wait while the only upgraded node is down. | Reproduced, and harmless. A leader of 0.4.0 checks that deploy with the older engine, and `verify` passed after the node returned. With only the old node down, the deploy waited. |
 | A deploy during an import puts cells into the wrong fields. | Refuted by runs with an added, dropped, renamed, reused and swapped field. The import completed, or stopped and named the lines that it had imported. |
-| A deploy at the data limit loses rows. | Refuted by a run that added a field. An index was not tried. |
+| A deploy at the data limit loses rows. | Refuted by runs that added a field, and an index. The index got `storage_full` at 100%, 90% and 60% of the limit, and was built at a third. The rows were unchanged after each restart, and `verify` passed. |
 | A shorter `windowMs` leaves open windows at their old length. | [Fixed](bugs/rate-window-outlasts-deploy.md). |
 | A duplicate key in a JSON value, a bigint in its default, `%ff` in a room's address, or a rejected promise of the top level is accepted. | [Fixed](bugs/inputs-changed-silently.md). |
 | `helm template` renders the Job of `init` or `restore` at every sync. | Not tried. By their documents, both commands leave a cluster that has data unchanged. |

@@ -14,3 +14,13 @@ The finder's reproduction restarts just at that interval, so it passes only some
 
 **Tests.** `a_segment_ends_within_the_retention_time_despite_restarts` and `a_segment_that_has_aged_while_its_node_was_down_gets_no_further_record` in `curlew-replica`, and
 `test_a_record_expires_although_its_node_restarts_often`. That one waited 4 s with a retention of an hour, which is less than that first minute. It now has 160 s, and waits for less than those.
+
+## What remains, and an attempt that was undone
+
+A node that never serves for that interval removes no expired log. `test_a_record_expires_although_its_node_never_serves_for_a_minute` is expected to fail.
+
+The attempt checked the ages as soon as the node served, against the lesser of cluster time and the last record that an earlier process had written. That test then passed.
+But a node with a retention of an hour, which started twice within seconds with a clock that was two hours fast, deleted a record that was seconds old. Without the attempt it keeps it.
+Lost members that write in their moment of service and restart would lose their only copy in the same way, by reading. Keeping a record too long is the lesser bug.
+
+A file that adds up the time that a node has served would keep the protection. It would miss a node that restarts between two of its updates, and was not built.

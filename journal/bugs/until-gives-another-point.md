@@ -20,9 +20,21 @@
 
 A number of an abandoned history needs `--timeline`, also past the later timeline's end. `end.time` is 250 ms older, and a stop takes 250 ms longer. A time costs two more listings.
 
-## What no archive shows
+## What remains
 
-A stall whose records all went into one file, as when the backup was stopped throughout, looks like a burst of writes. So does any stall in a copy of an archive that has lost its modification times, unless it spans three files. A restored cluster that has never been archived cannot be told from a staging copy, so a number is then read from the timeline that the command prints. A record that takes over 250 ms from its time to the read node's log, while that log has no other unapplied entry, can still fall behind the head.
+**A stall that the backup did not follow.** If its records all went into one file, it looks like a burst of writes. So does any stall in a copy of an archive that has lost its modification
+times, unless it spans three files. `test_a_time_exports_no_later_write_after_a_stall_that_the_backup_did_not_follow` is expected to fail: a single node's clock steps back,
+and a time then includes a later delete. The archive equals that of a right clock and an earlier delete, so no check of it can help. The records would have to mark a stalled time. That was not built.
+
+**A late record.** One that takes over 250 ms from its time to the read node's log, while that log has no other unapplied entry, falls behind the head. An export at the head's time lacks
+it, and a later export at that time has it. The call was unacknowledged at the first export. With `--speculation-threads 0`, 8 mutations of about 0.75 s gave 3 such times. With 2 threads they gave none,
+because a worker's result gets its time at its turn. `test_the_end_of_an_archive_does_not_pass_the_time_of_a_running_call` is expected to fail.
+
+An attempt kept the head 1.25 s behind, which covers a call's time limit. That test then passed, but a node that was paused for 2 s during the call still committed behind the head. It only
+moved the limit, and made `end.time` and every stop a second later, so it was undone. A sound bound must come from the leader's executor, through a new peer message, and must bind the next leader too.
+
+**An unarchived restore.** A restored cluster that has never been archived cannot be told from a staging copy, so a number is read from the timeline that the command prints. The rows are those of that
+timeline at that number, and the archive has no other, so this counts as no wrong answer.
 
 ## An independent test
 
