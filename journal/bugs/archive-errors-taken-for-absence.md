@@ -15,6 +15,9 @@ Having the node name the members' URLs was rejected, because a backup behind a g
 
 **Cost.** Two new peer messages, which need cluster version 2. Before that version, or with a member down, a real gap starts its timeline 30 s later. Every member that has a forwarded page sends it.
 
+**Open until an upgrade is finalized.** An independent model tester of the operator's tools gave an unfinalized cluster's backup one URL, of a node that had fetched a checkpoint. The archive got a gap, as on 0.4.0, and the
+warning named a member that was never asked. A node of 0.4.0 cannot decode the question, so it cannot be sent before version 2. The warning now says to list every node. `a_node_without_a_record_asks_a_member_before_the_finalization` is expected to fail.
+
 A member that alone has the records, and stays down for longer, [fills the gap when it returns](records-before-recovery-not-archived.md).
 
 **Tests.** In `curlew-archive`: `a_read_error_an_outage_and_a_newer_format_are_not_damage`, `any_intact_copy_stands_in_for_a_range_file` and `an_archive_without_its_marker_is_read_and_continued`. In `interop/test_archive_faults.py`: `test_a_deleted_or_unreadable_file_gets_a_warning_and_a_new_base`, `test_a_node_gets_the_records_from_a_member_and_waits_for_one_that_is_down` and `test_a_backup_of_an_older_cluster_version_gets_no_batches`.

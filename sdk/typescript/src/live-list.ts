@@ -40,6 +40,8 @@ interface Page<Row> {
   unsubscribe?: (() => void) | undefined;
   /** The snapshot at which a previous page has stopped, so that the next page's late results can overtake it. */
   finalSnapshot?: LiveQuerySnapshot<readonly Row[]>;
+  /** The `seq` of its result when it replaced the previous page, and the previous page's, at which a live result holds too. */
+  firstSeqs?: { own: number; previous: number };
 }
 
 function createEmptySnapshot(status: LiveStatus): LiveListSnapshot<never> {
@@ -141,12 +143,20 @@ export class LiveList<Row> {
     return page.finalSnapshot;
   }
 
+  private getPageSeq(page: Page<Row>): number {
+    const { seq } = this.getPageSnapshot(page);
+    return seq === page.firstSeqs?.own ? Math.max(seq, page.firstSeqs.previous) : seq;
+  }
+
   private findShownPage(): Page<Row> {
     const { page, previousPage } = this;
     if (previousPage === undefined) return page;
     const { result, status, seq } = page.query.getSnapshot();
-    const isAsNew = status === "live" || seq >= this.getPageSnapshot(previousPage).seq;
-    return result !== undefined && isAsNew ? page : previousPage;
+    const previousSeq = this.getPageSeq(previousPage);
+    const isAsNew = status === "live" || seq >= previousSeq;
+    if (result === undefined || !isAsNew) return previousPage;
+    page.firstSeqs ??= { own: seq, previous: previousSeq };
+    return page;
   }
 
   private createPage(limit: number): Page<Row> {
@@ -202,7 +212,7 @@ export class LiveList<Row> {
   }
 
   private createSnapshot(requested: LiveQuerySnapshot<unknown>, shownPage: Page<Row>): LiveListSnapshot<Row> {
-    const { result, committedResult, seq, isOptimistic } = this.getPageSnapshot(shownPage);
+    const { result, committedResult, isOptimistic } = this.getPageSnapshot(shownPage);
     const failure = requested.error && { error: requested.error };
     if (result === undefined || committedResult === undefined)
       return { ...createEmptySnapshot(requested.status), ...failure };
@@ -211,7 +221,7 @@ export class LiveList<Row> {
         status: requested.status === "loading" ? "reloading" : requested.status,
         committedResult: this.arrangeRows(committedResult, shownPage, true),
         rows: this.arrangeRows(result, shownPage, false),
-        seq,
+        seq: this.getPageSeq(shownPage),
         ...failure,
         isOptimistic,
         hasMore: committedResult.length >= shownPage.limit,

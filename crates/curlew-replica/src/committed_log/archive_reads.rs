@@ -75,6 +75,11 @@ impl ForwardedRead {
         let page = match (&self.local_error, self.members.first()) {
             (None, None) => BatchPage::Missing(format!("record {seq} is no longer in the log")),
             (Some(error), _) => BatchPage::Unconfirmed(format!("a node cannot read record {seq}: {error}")),
+            (None, Some(member)) if self.read.version.get_cluster_version() < ClusterVersion::SECOND => {
+                BatchPage::Unconfirmed(format!(
+                    "{member} may have record {seq}; until `curlew upgrade finalize`, list every node in --url"
+                ))
+            }
             (None, Some(member)) => {
                 BatchPage::Unconfirmed(format!("{member} has not said whether it has record {seq}"))
             }
@@ -175,5 +180,56 @@ pub(super) fn answer_member(
             outbox.send(member, PeerMessage::Batches { from, batches });
         }
         Err(error) => tracing::warn!(%error, "cannot read the log for an archive"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_state::{BatchId, Overlay, State, StateConfig};
+    use curlew_storage::{MemoryDisk, Wal, WalConfig};
+
+    use super::*;
+    use crate::tests::{EPOCH, START_MS};
+    use crate::{LinkId, Output};
+
+    #[test]
+    #[should_panic(expected = "known issue: no member is asked for the record")]
+    fn a_node_without_a_record_asks_a_member_before_the_finalization() {
+        let mut state = State::new();
+        state.set_epoch(EPOCH, StateConfig::default());
+        let mut overlay = Overlay::new(state.publish());
+        overlay.commit_time(START_MS);
+        let mut batch = overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap().bytes;
+        // The format of release 0.4.0.
+        batch[0] = 6;
+        state.apply_batch(&batch).unwrap();
+        let version = state.publish();
+        assert_eq!((version.get_cluster_version(), version.seq()), (ClusterVersion::FIRST, Seq(1)));
+        let wal = Wal::create(MemoryDisk::new(0).to_shared(), WalConfig::default()).unwrap();
+        let window = LogWindow { first_index: LogIndex(1), last_index: LogIndex(0), unsynced: Vec::new() };
+        let read = BatchRead {
+            address: ReplyAddress::new(LinkId(1), 1),
+            after: Cursor::end_of(EPOCH, Seq(0)),
+            max_version: Some(ClusterVersion::SECOND),
+            version,
+            time_ms: START_MS,
+        };
+        let (mut reader, mut outbox) = (BatchReader::new(wal.create_reader()), Outbox::new("n1".into()));
+        let members = BTreeSet::from(["n2".into()]);
+        ArchiveReads::default().start_read(
+            Duration::ZERO,
+            read,
+            (&mut reader, &window),
+            members,
+            &mut outbox,
+        );
+        match outbox.drain().next().unwrap() {
+            Output::Peer(_, PeerMessage::ReadBatches { .. }) => {}
+            Output::Link(_, response) => {
+                assert!(format!("{response:?}").contains("list every node in --url"), "{response:?}");
+                panic!("known issue: no member is asked for the record");
+            }
+            _ => panic!("the read has an unexpected output"),
+        }
     }
 }

@@ -1,7 +1,13 @@
 // What a live list adds to its live query: order, lookup by key, changes and paging.
 
 import { expect, test, vi } from "vitest";
-import { LiveList, type LiveListOptions, type OptimisticStore, type QueryCall } from "../../src/index.ts";
+import {
+  LiveList,
+  type LiveListOptions,
+  LiveQuery,
+  type OptimisticStore,
+  type QueryCall,
+} from "../../src/index.ts";
 import { LAST_MUTATION_ID_QUERY } from "../../src/protocol.ts";
 import { createRandom, createRange } from "../cluster/local-cluster.ts";
 import { createPosition } from "./harness.ts";
@@ -108,6 +114,24 @@ test("loadMore raises the limit, and keeps the old rows and their identity", asy
   expect(log).toEqual(["live 1,2", "reloading 1,2", "reloading 1,2", "live 1,2,3"]);
   expect([firstPage.hasMore, list.getSnapshot().hasMore]).toEqual([true, false]);
   expect(list.getSnapshot().rows[1]).toBe(firstPage.rows[1]);
+});
+
+test("loadMore keeps the seq if another live query already watches the next page", async () => {
+  const { harness, list } = await openList({ pageSize: 1 });
+  harness.deliverResults(1, { list: createRows(1) });
+  const firstPageId = harness.getWatchId("list");
+  new LiveQuery(harness.client, { ...QUERY, args: { zone: 1, limit: 2 } }).subscribe(() => {});
+  harness.deliverResults(2, { list: createRows(1, 2) });
+  harness.socket.deliverFrame({
+    results: { ...createPosition(5), updates: [{ id: firstPageId, result: createRows(1) }], late: false },
+  });
+  expect(list.getSnapshot().seq).toBe(5);
+  list.loadMore();
+  expect(list.getSnapshot()).toMatchObject({ status: "live", rows: createRows(1, 2), seq: 5 });
+  harness.markBehind("list");
+  expect(list.getSnapshot()).toMatchObject({ status: "reloading", seq: 5 });
+  harness.deliverResults(6, { list: createRows(1, 3) });
+  expect(list.getSnapshot().seq).toBe(6);
 });
 
 test("a page that is refused fails the list, which keeps its rows", async () => {
