@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, run_nodes, wait_until
-from known_issues import check_known_issue, mark_known_issue, wait_for_nodes
+from known_issues import wait_for_nodes
 
 PREVIOUS_BINARY = os.environ.get("CURLEW_PREVIOUS_BIN")
 pytestmark = pytest.mark.skipif(PREVIOUS_BINARY is None, reason="CURLEW_PREVIOUS_BIN is not set")
@@ -75,9 +75,3 @@ def test_an_upgraded_leader_finds_an_action_that_0_4_0_started(mixed_cluster: Cl
     assert call_pay(mixed_cluster) == "pending"
     mixed_cluster.run_command("upgrade", "finalize")
     assert call_pay(mixed_cluster) == "pending"
-
-
-@mark_known_issue
-def test_a_leader_of_0_4_0_finds_a_started_action(mixed_cluster: Cluster) -> None:
-    mixed_cluster.stop_node(0, signal.SIGTERM)
-    check_known_issue(call_pay(mixed_cluster) == "pending", "the guard schedules a second occurrence")

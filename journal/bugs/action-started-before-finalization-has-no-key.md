@@ -14,7 +14,7 @@ it makes each lookup of a missing key linear. Moving the tasks was rejected, bec
 **Cost.** Each write of an unkeyed task decodes its leading fields, and loading an application with integrations reads every unkeyed task once. The index has one entry for each such
 occurrence, outside the size limit. A lookup of a missing key searches it before the finalization, and afterwards only while it has entries or in a past state.
 
-**Open.** A node of release 0.4.0 runs its own lookup, so the guard fails while one leads. `test_a_leader_of_0_4_0_finds_a_started_action` is expected to fail.
+**Limit.** A node of release 0.4.0 runs its own lookup, so the guard fails while one leads, which a run confirmed. No later release can change that, and the changelog says so.
 
 **Tests.** `a_key_finds_an_occurrence_that_was_claimed_at_the_first_cluster_version` and the three tests after it, and
-`test_an_upgraded_leader_finds_an_action_that_0_4_0_started`. The tests of `interop/test_previous_release.py` are skipped unless `CURLEW_PREVIOUS_BIN` names a binary of 0.4.0.
+`test_an_upgraded_leader_finds_an_action_that_0_4_0_started`. That last test is skipped unless `CURLEW_PREVIOUS_BIN` names a binary of 0.4.0.

@@ -240,7 +240,10 @@ fn a_deploy_is_refused_if_the_copies_of_its_top_level_do_not_fit_a_follower() {
     cluster.nodes_mut()[1..].iter_mut().for_each(|node| node.restart().unwrap());
     assert_contains(deploy_buffer(&cluster).unwrap_err(), "the smallest member");
     restart_as_follower(&mut cluster, &large_arguments);
-    deploy_buffer(&cluster).unwrap();
+    // The leader learns the new limit from the node's next report.
+    wait_until("the deploy is accepted", || {
+        deploy_buffer(&cluster).inspect_err(|error| assert_contains(error, "the smallest member")).is_ok()
+    });
 }
 
 /// Starts a node of 2 GiB with 8 query threads, and returns it with a caller. `runQuery` holds 100 MB, and
