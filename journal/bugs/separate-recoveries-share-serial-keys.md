@@ -21,7 +21,15 @@ counts the recovery in the serials' tree, at cluster version 2. The leader then 
 Random bits of the epoch's name in place of the time were rejected. They need no record, but the later recovery would start below the earlier one's keys half of the time.
 
 **Cost.** One record. Keys after a lossy recovery have 14 digits in place of 10. The order of two recoveries' keys now depends on their clocks, even if the later one knows of the
-earlier. A cluster that is recovered twice within 35 minutes is a block ahead of the time, as a restored and recovered one already was.
+earlier. A cluster that is recovered twice within 35 minutes is two blocks ahead of the time, and so is a restored and recovered one.
+
+**Finds in the fix**, by an independent model tester of it:
+
+| How it showed | Cause | Fix and test |
+|---|---|---|
+| The clocks had been 30 minutes ahead, and were corrected. Two separate recoveries still gave one key. | The skip used the record's time, which stood still. | It uses the leader's estimate of the clocks. `test_separate_recoveries_assign_different_keys_while_cluster_time_stands_still` |
+| `restore --serial-blocks 2` skipped 15,434 blocks, beyond those that its `restored-N` file names. | The backup preceded the record, and the restored state kept the count. | A restore clears the count. `a_restore_of_a_backup_from_before_the_skip_skips_only_its_own_keys` |
+| After two recoveries, a restore of an earlier backup started two blocks below their keys. Before the fix it passed them. | Each recovery must pass its parent by a block, which takes it ahead of the time. | Open, see below |
 
 **Tests.** `a_recovery_assigns_no_serial_key_of_an_earlier_one_that_it_never_heard_of`, and `serial_skips` in `curlew-state`.
 
@@ -29,3 +37,4 @@ earlier. A cluster that is recovered twice within 35 minutes is a block ahead of
 |---|---|
 | `separate_recoveries_at_the_first_cluster_version_assign_different_keys` | The upgrade from 0.4.0 is not finalized. |
 | `a_recovery_passes_the_keys_of_an_abandoned_one_whose_clock_was_fast` | The later recovery starts below the earlier one's keys, by 2,048 for each millisecond by which its clock shows less. It reuses one only after that many inserts. A recovery that knows of the earlier one has a margin of 105 minutes. |
+| `a_restore_passes_the_keys_of_a_cluster_that_was_recovered_twice_after_its_backup` | The restore reuses a key only after enough inserts to close the distance, which shrinks by 2,048 each millisecond. Two other rules were considered, and not built. If a recovery skipped by an earlier time, it would start below a restore that it does not know of. If it skipped only up to the time, two separate recoveries of a cluster that is ahead would again give the same first key. |

@@ -57,6 +57,13 @@ pub(crate) fn add_pending_recoveries(store: &mut impl WriteStore, recovery_count
     write_serial(store, PENDING_RECOVERIES, pending_count);
 }
 
+/// Sets the count of [`add_pending_recoveries`] to 0. It adds no entry to a state that has none.
+pub(crate) fn clear_pending_recoveries(store: &mut impl WriteStore) {
+    if read_serial(store, PENDING_RECOVERIES) > 0 {
+        write_serial(store, PENDING_RECOVERIES, 0);
+    }
+}
+
 /// Returns the offset to which a state with `offset` skips at `time_ms` for `recovery_count` pending recoveries.
 fn choose_recovery_offset(time_ms: u64, offset: u64, recovery_count: u64) -> u64 {
     // The start of the epoch has skipped one block for each recovery.
@@ -85,13 +92,14 @@ pub fn create_max_offset_decoder(time_ms: u64) -> impl FnMut(&[u8], &[u8]) -> Op
 impl Overlay {
     /// Adds a record that skips the keys that a restore at `time_ms` would, and those of every recovery that was given up.
     /// Returns false, and adds none, if such a record already follows the last lossy recovery.
+    /// `time_ms` may be before the last record's time.
     pub fn commit_recovery_serial_skip(&mut self, time_ms: u64) -> bool {
         let recovery_count @ 1.. = read_serial(&self.store, PENDING_RECOVERIES) as u64 else { return false };
         let offset = read_serial(&self.store, FUTURE_TABLES) as u64;
         let new_offset = choose_recovery_offset(time_ms, offset, recovery_count);
         let tables = list_serial_tables(self.base().catalog());
         skip_keys_of_tables(&mut self.store, &tables, new_offset - offset, true);
-        write_serial(&mut self.store, PENDING_RECOVERIES, 0);
+        clear_pending_recoveries(&mut self.store);
         self.commit_serials(time_ms, tables.into_iter().chain([PENDING_RECOVERIES]));
         true
     }

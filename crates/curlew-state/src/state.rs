@@ -15,7 +15,9 @@ use crate::outcomes::OutcomeAccounting;
 use crate::pauses::{is_paused, write_pause, write_restore_pause};
 use crate::read_set::TreeSet;
 use crate::revocations::apply_revocation;
-use crate::serial_skips::{add_pending_recoveries, list_serial_tables, skip_keys_of_tables};
+use crate::serial_skips::{
+    add_pending_recoveries, clear_pending_recoveries, list_serial_tables, skip_keys_of_tables,
+};
 use crate::store::{METADATA_TREE, Trees, UndoChunk, UndoLog, WriteStore, list_changed_trees};
 use crate::{Applied, AppliedRecords, Batch, BatchError, BatchId, Effect, StateConfig, Version, rows};
 
@@ -120,6 +122,8 @@ impl State {
     pub fn skip_serial_keys(&mut self, key_count: u64, is_from_block_start: bool) {
         let tables = list_serial_tables(&self.deployment.catalog);
         skip_keys_of_tables(&mut self.trees, &tables, key_count, is_from_block_start);
+        // `key_count` replaces their skip, which later restores could not know of.
+        clear_pending_recoveries(&mut self.trees);
     }
 
     /// Stores the time of a restore without a record, so it is only for a state that no cluster has yet.

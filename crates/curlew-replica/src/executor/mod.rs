@@ -291,7 +291,8 @@ impl Executor {
         // The skip waits for the first call or task, because consensus gives up a recovery only while it has no record.
         if self.may_need_serial_skip && self.scheduler.has_scheduled_entry() {
             self.may_need_serial_skip = false;
-            if step.pipeline.overlay.commit_recovery_serial_skip(time_ms) {
+            // While cluster time stands still, separate recoveries have the same `time_ms`, but not the same estimate.
+            if step.pipeline.overlay.commit_recovery_serial_skip(time_ms.min(step.time_ms)) {
                 return true;
             }
         }

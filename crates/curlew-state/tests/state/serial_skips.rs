@@ -1,7 +1,10 @@
 //! The serial keys after lossy recoveries, each of which starts from its own copy of one state.
 
 use curlew_btree::{Direction, KeyRange};
-use curlew_state::{Overlay, SERIAL_BLOCK_KEY_COUNT, SERIALS_TREE, StateConfig, create_max_offset_decoder};
+use curlew_state::{
+    Overlay, SERIAL_BLOCK_KEY_COUNT, SERIALS_TREE, StateConfig, choose_serial_offset,
+    create_max_offset_decoder,
+};
 use serde_json::json;
 
 use crate::fixture::*;
@@ -84,6 +87,17 @@ fn a_backup_from_before_the_skip_bounds_the_keys_after_it() {
 }
 
 #[test]
+fn a_restore_of_a_backup_from_before_the_skip_skips_only_its_own_keys() {
+    let mut fixture = create_fixture();
+    start_epoch(&mut fixture, 1);
+    fixture.state.skip_serial_keys(2 * SERIAL_BLOCK_KEY_COUNT, false);
+    fixture.overlay = Overlay::new(fixture.state.publish());
+    assert!(!fixture.overlay.commit_recovery_serial_skip(START_MS));
+    let row = fixture.execute(|transaction| transaction.insert_json("offers", json!({}))).unwrap();
+    assert_eq!(row["id"], 3 * SERIAL_BLOCK_KEY_COUNT + 2);
+}
+
+#[test]
 fn a_recovery_skips_a_block_and_leaves_keys_with_any_clock() {
     for highest_key in [1, SERIAL_BLOCK_KEY_COUNT - 1, 1 << 52] {
         for time_ms in [0, START_MS, 100 * START_MS] {
@@ -122,4 +136,19 @@ fn a_recovery_passes_the_keys_of_an_abandoned_one_whose_clock_was_fast() {
     let abandoned_key = recover_and_insert(&mut create_fixture(), 1, START_MS + 4 * BLOCK_DURATION_MS);
     let key = recover_and_insert(&mut create_fixture(), 2, START_MS);
     assert!(key > abandoned_key, "known issue: a recovery starts below the keys of one with a fast clock");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore starts below the keys of a repeated recovery")]
+fn a_restore_passes_the_keys_of_a_cluster_that_was_recovered_twice_after_its_backup() {
+    let mut fixture = create_fixture();
+    let [first_key, second_key] =
+        [START_MS, START_MS + 1000].map(|time_ms| recover_and_insert(&mut fixture, 1, time_ms));
+    // The offset that `curlew restore` chooses for a backup that has skipped no key.
+    let restore_offset = choose_serial_offset(START_MS + 2000, 0) + SERIAL_BLOCK_KEY_COUNT;
+    assert!(restore_offset > first_key);
+    assert!(
+        restore_offset > second_key,
+        "known issue: a restore starts below the keys of a repeated recovery"
+    );
 }
