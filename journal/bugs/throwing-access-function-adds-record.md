@@ -14,5 +14,10 @@ A function that passes a limit, such as its time, is still `rejected` with a rec
 
 **Cost.** An application of 0.4.0 that refuses by an `AppError` gets `not_executed` in place of `rejected`, or `unknown` for an idempotency key without `Curlew-Only-Attempt`. A retry with that key runs the function again.
 
+**What the fix broke.** An independent model tester of the fix ran such mutations through all four clients and HTTP, with kills, pauses and leader changes. On a new cluster, none of 58,000 calls was reported wrongly. With
+processes of 0.4.0 beside new ones, 2 of 48,000 committed after `not_executed`. A gateway of 0.4.0 gives that outcome to a refused retry with an idempotency key, while the first attempt may still wait in another gateway. The stored
+rejection had stopped that attempt. So the exception keeps its record until the cluster has version 2, which admits no such gateway.
+Test: `an_access_function_that_throws_rejects_its_call_until_the_upgrade_is_finalized`.
+
 **Tests.** `an_access_function_that_throws_refuses_its_call_without_a_record`, which was expected to fail before. On real processes, `a_caller_that_may_call_nothing_adds_nothing_to_the_log` and
 `a_call_whose_access_function_threw_does_not_run_once_the_function_allows_it`.

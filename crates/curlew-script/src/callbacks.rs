@@ -34,7 +34,7 @@ pub(crate) fn is_internal_call(transaction: &Transaction<'_>, name: &str, auth: 
     }
 }
 
-/// Makes the refusal of an access function a rejection, whose record counts against the mutation's rate limit.
+/// Makes the refusal of an access function a rejection, whose record counts against any rate limit of the mutation.
 pub(crate) fn record_denial(error: CallError) -> CallError {
     if error.system_code() == Some(SystemCode::AccessDenied) || is_exception(&error) {
         CallError { outcome: ErrorOutcome::Rejected, ..error }

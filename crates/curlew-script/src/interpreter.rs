@@ -19,7 +19,7 @@ use crate::callbacks::{InternalCall, is_internal_call, record_denial};
 use crate::compiled::{Compiler, FunctionReport, MAX_LOADED_BUNDLES, explain_program};
 use crate::engines::{Engines, Services};
 use crate::host::HostWithoutWaits;
-use crate::invocation::{CallContext, EngineChoice, Entry, Invocation, Run};
+use crate::invocation::{CallContext, EngineChoice, Entry, Invocation, Run, is_exception};
 use crate::redaction::{Redactor, redact_error};
 
 const CALL_TIME_LIMIT: Duration = Duration::from_millis(MAX_CALL_DURATION_MS);
@@ -250,7 +250,11 @@ impl Interpreter {
             entries,
             Invocation { name: &procedure.name, arguments, context, task: None },
         )
-        .map_err(|error| if rate_limit.is_some() { record_denial(error) } else { error })
+        .map_err(|error| {
+            let needs_record =
+                rate_limit.is_some() || (is_exception(&error) && transaction.must_record_access_exception());
+            if needs_record { record_denial(error) } else { error }
+        })
     }
 
     /// Runs the `publish` functions for the rows that `transaction` has written without a handler.

@@ -2,7 +2,7 @@
 
 use curlew_script::CallContext;
 use curlew_state::{Batch, BatchId, Effect};
-use curlew_types::{ADMIN_ROLE, ErrorOutcome, Payload};
+use curlew_types::{ADMIN_ROLE, ClusterVersion, ErrorOutcome, Payload};
 
 use crate::fixture::Fixture;
 use crate::{check_cases, check_result};
@@ -238,6 +238,31 @@ fn an_access_function_that_throws_refuses_its_call_without_a_record() {
             let error = fixture.call(name, "{}").unwrap_err();
             assert_eq!((&*error.code, error.outcome), (code, outcome), "{name}");
         }
+    }
+}
+
+#[test]
+fn an_access_function_that_throws_rejects_its_call_until_the_upgrade_is_finalized() {
+    let mut fixture = Fixture::create_empty();
+    fixture.overlay.commit_time(fixture.time_ms);
+    let batch = fixture.overlay.take_batch(BatchId { number: 1, ..BatchId::default() }).unwrap();
+    let mut bytes = batch.bytes.to_vec();
+    // A cluster whose first batch has the format of release 0.4.0 is at the first version.
+    bytes[0] = 6;
+    fixture.state.apply_batch(&bytes).unwrap();
+    fixture.apply_batches();
+    let source = r#"
+        export const denies = mutation({ access: () => false, handler() {} });
+        export const throws = mutation({ access() { throw new AppError("suspended", "no") }, handler() {} });"#;
+    fixture.deploy_source(source).unwrap();
+    for (version, expected) in
+        [(ClusterVersion::FIRST, ErrorOutcome::Rejected), (ClusterVersion::SECOND, ErrorOutcome::NotExecuted)]
+    {
+        fixture.overlay.commit_cluster_version(fixture.time_ms, version);
+        fixture.apply_batches();
+        assert_eq!(fixture.overlay.get_cluster_version(), version);
+        let outcomes = ["denies", "throws"].map(|name| fixture.call(name, "{}").unwrap_err().outcome);
+        assert_eq!(outcomes, [ErrorOutcome::NotExecuted, expected], "{version:?}");
     }
 }
 

@@ -2,11 +2,11 @@
 //!
 //! The count is an effect of the call's record, even of a rejection. So it is exact, and a retry does not add to it.
 
-use curlew_types::{CallError, Catalog, Payload, RateLimit, SystemCode};
+use curlew_types::{CallError, Catalog, ClusterVersion, Payload, RateLimit, SystemCode};
 use serde::{Deserialize, Serialize};
 
-use super::Transaction;
 use super::actions::record_entry_write;
+use super::{Source, Transaction};
 use crate::builtin_tables::{BuiltinTable, build_subject_key};
 use crate::encoding::{build_numbered_key, decode_value, encode_value, split_numbered_key};
 use crate::record::OriginOf;
@@ -83,6 +83,12 @@ fn increment_count(overlay: &mut Overlay, key: &[u8], limit: RateLimit, time_ms:
 }
 
 impl Transaction<'_> {
+    /// Returns whether an exception of a mutation's access function needs a record even without a rate limit. A gateway
+    /// of release 0.4.0 reports a refusal as `not_executed`, although another attempt with its idempotency key may commit.
+    pub fn must_record_access_exception(&self) -> bool {
+        matches!(&self.source, Source::Overlay(overlay) if overlay.get_cluster_version() < ClusterVersion::SECOND)
+    }
+
     /// Fails with `rate_limited` if `subject` has used up the `limit` of the mutation `name`, and with `storage_full`
     /// if the call cannot be counted.
     pub fn check_rate_limit(&mut self, name: &str, subject: &str, limit: RateLimit) -> Result<(), CallError> {
