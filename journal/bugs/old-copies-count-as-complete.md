@@ -13,6 +13,8 @@ pause the actions, but said so only if `--lost` had a name.
 **A regression on the way.** A recovery that may lose records dropped a logged removal of the node that starts the epoch, since that node may be the only one left. A move without the flag then undid an
 acknowledged removal, which `moved_cluster_keeps_the_removal_of_its_founder` showed. The removal now stays whenever all the remaining members take part.
 
+The simulator's operator also moved directories without the flag, and never resumed, so 11 of 1,200 seeds waited for paused actions. It now follows the manual, and passes the flag.
+
 **Cost.** A move of all directories without the flag skips serial keys, and needs `curlew resume`. A node of 0.4.0 that runs the command still counts copies as complete.
 
 **Test.** `a_recovery_from_copies_pauses_actions_and_says_so_unless_they_are_the_latest`. The pause and the skip of keys have one condition.

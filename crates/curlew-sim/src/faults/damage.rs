@@ -265,7 +265,7 @@ impl World {
                     lost: Vec::new(),
                     from: None,
                     skip_damaged: false,
-                    latest_copies: false,
+                    latest_copies: !world.checker.is_loss_accepted,
                 },
                 |world, result| {
                     if result.is_none_or(|result| result.is_err() && !world.are_members_ready()) {
