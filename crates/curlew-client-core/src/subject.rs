@@ -75,7 +75,11 @@ impl ClientSubject {
     /// A token without a `sub` is accepted, since nodes refuse it.
     pub(crate) fn accept_token(&mut self, token: &str) -> bool {
         let Some(claims) = read_claims(token) else { return true };
-        if self.claims.as_ref().is_some_and(|earlier| earlier.sub != claims.sub) {
+        // While `is_unverified`, the requests so far belong to the user of a token that no node has accepted.
+        let is_other_user = |earlier: &TokenClaims| {
+            earlier.sub != claims.sub || (self.is_unverified && earlier.iss != claims.iss)
+        };
+        if self.claims.as_ref().is_some_and(is_other_user) {
             return false;
         }
         let is_accepted = if self.accept_name(Some(claims.sub.clone())) {

@@ -66,6 +66,8 @@ export class ClientSubject {
   acceptToken(claims: TokenClaims): boolean {
     const { saved } = this;
     if (claims.sub !== (this.claims ?? claims).sub) return false;
+    // The requests so far belong to the user of a token that no node has accepted.
+    if (this.isUnverified && claims.iss !== (this.claims ?? claims).iss) return false;
     if (this.acceptName(claims.sub)) {
       // Only the cluster's own tokens have no issuer, and their subjects have no prefix.
       const isClusterSubject = claims.iss === "" && claims.sub === saved.clusterSubject;

@@ -175,6 +175,21 @@ fn another_services_user_gets_no_saved_outcome() {
 }
 
 #[test]
+fn another_services_mutation_does_not_run_with_a_later_token_of_the_owner() {
+    for mut state in [create_staff_state(), create_state_without_issuer()] {
+        let mut harness = restore_without_token(&state);
+        harness.core.handle_token(harness.now, Ok(create_token("drivers")));
+        harness.start_mutation();
+        harness.core.handle_token(harness.now, Ok(create_token("drivers")));
+        assert!(!harness.core.is_closed());
+        harness.core.handle_token(harness.now, Ok(create_token("staff")));
+        assert!(harness.core.is_closed());
+        assert_eq!(count_saved_mutations(&mut harness, &mut state), 1);
+        assert!(state.mutations.contains_key(&1));
+    }
+}
+
+#[test]
 fn no_saved_mutation_times_out_in_a_client_without_a_token() {
     let mut state = create_staff_state();
     let mut harness = restore_without_token(&state);

@@ -3,7 +3,7 @@
 import { expect, test, vi } from "vitest";
 import { ClientStore } from "../../src/index.ts";
 import { expectKnownIssue } from "../known-issue.ts";
-import { Harness, settleCall } from "./harness.ts";
+import { createErrorBody, Harness, settleCall } from "./harness.ts";
 import {
   closeClient,
   commitMutations,
@@ -255,6 +255,31 @@ test("known issue: a store that has no issuer keeps its owner's mutation if the 
   expect(names).toContain("own");
   expectKnownIssue(() => expect(names).toEqual(["saved", "offline", "own"]));
 });
+
+test.for([true, false])(
+  "another service's mutation does not run with a later token of the owner (saved issuer: %s)",
+  async (hasIssuer) => {
+    const storage = hasIssuer ? new TestStorage() : await createStorageWithoutIssuer();
+    const subject = hasIssuer ? "staff:ann" : "ann";
+    if (hasIssuer) await saveMutation(storage, true);
+    const provider = vi.fn(async () => createToken("ann", "staff"));
+    const driver = await startClient(
+      storage,
+      {},
+      provider.mockResolvedValueOnce(createToken("ann", "drivers")),
+    );
+    await vi.advanceTimersByTimeAsync(0);
+    const outcome = driver.client.mutate("driver").catch((error) => error);
+    const socket = await driver.waitForSocket();
+    socket.onopen?.();
+    socket.deliverFrame({ closed: { error: createErrorBody("token_expired") } });
+    await vi.waitUntil(() => provider.mock.calls.length === 2, { timeout: 10_000 });
+    await vi.advanceTimersByTimeAsync(100);
+    expect(driver.client.state).toMatchObject({ status: "closed", error: { code: "invalid_token" } });
+    expect(await outcome).toMatchObject({ code: "invalid_token", outcome: "not_executed" });
+    expect(await listCommittedNames(storage, "staff", subject)).toEqual(["saved", "own"]);
+  },
+);
 
 test("a running owner does not send another service's mutation from a store that had no issuer", async () => {
   const [storage, onRestoredMutation] = [await createStorageWithoutIssuer(), vi.fn()];
