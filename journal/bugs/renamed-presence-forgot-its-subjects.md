@@ -21,7 +21,7 @@ the guide always said, and otherwise `onOffline`. Without a replacement the entr
 ## What remains
 
 A presence that is dropped for good, or replaced by one for other roles, has no function left to run. Such a deploy [needs a permission](dropped-presence-left-subjects-online.md).
-The replacement is found in the previous application, so a second deploy before the move has committed makes the rename count as a drop.
+A second deploy before the move has committed is [a later fix](second-deploy-loses-renamed-presence.md).
 
 ## Cost and tests
 

@@ -246,6 +246,39 @@ fn a_rename_passes_on_more_subjects_than_fit_one_record_or_one_step_of_a_sweep()
 }
 
 #[test]
+fn a_rename_passes_on_its_subjects_after_a_second_deploy() {
+    const RIDERS: &str = "riders: { roles: ['driver'] }";
+    const MERCHANTS: &str = "merchants: { roles: ['merchant'] }";
+    let cases: [(&[&str], &str); 3] = [
+        (&[COURIERS], "couriers.onOffline"),
+        (&[COURIERS, MERCHANTS], "couriers.onOffline"),
+        (&[RIDERS], "riders.onOffline"),
+    ];
+    for (declarations, expected_call) in cases {
+        let mut fixture = Fixture::with_online_subject();
+        fixture.deploy_presences(&[COURIERS]);
+        fixture.deploy_presences(declarations);
+        assert_eq!(fixture.run_tracker(120), [expected_call]);
+    }
+}
+
+#[test]
+fn the_drop_of_a_presence_needs_permission_before_its_rename_has_passed_on_the_subjects() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.deploy_presences(&[COURIERS]);
+    let error = fixture.try_deploy_code(&[]).unwrap_err();
+    assert!(error.to_string().contains("--allow-drop couriers"), "{error}");
+}
+
+#[test]
+fn a_presence_that_is_added_after_a_drop_gets_no_subject_of_the_dropped_one() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.deploy_presences(&[]);
+    fixture.deploy_presences(&[COURIERS]);
+    assert_eq!(fixture.run_tracker(120), NO_CALLS);
+}
+
+#[test]
 fn a_presence_that_was_declared_before_gets_no_subject_of_a_dropped_one() {
     let mut fixture = Fixture::with_online_subject();
     fixture.deploy_presences(&[DRIVERS, COURIERS]);

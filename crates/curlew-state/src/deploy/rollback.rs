@@ -37,7 +37,7 @@ impl Version {
     }
 }
 
-pub(crate) fn read_previous_catalog(store: &impl ReadStore) -> Option<Catalog> {
+fn read_previous_catalog(store: &impl ReadStore) -> Option<Catalog> {
     let seq = decode_value(store.get(BUNDLE_TREE, PREVIOUS_SEQ_KEY)?);
     find_catalog(store, seq).map(|(_, catalog)| decode_value(catalog))
 }

@@ -7,7 +7,7 @@ use curlew_types::{CallError, Catalog, Name};
 use super::Transaction;
 use crate::Version;
 use crate::builtin_tables::{BuiltinTable, build_subject_key};
-use crate::deploy::{list_successors, read_previous_catalog};
+use crate::deploy::find_successors;
 use crate::store::ReadStore;
 
 const TABLE: BuiltinTable = BuiltinTable::OnlineSubjects;
@@ -67,9 +67,7 @@ impl Transaction<'_> {
     /// successors, or else stay under its name for a deploy that declares it again. Returns the next call's `start`.
     pub fn transfer_subjects(&mut self, start: &[u8]) -> Result<Option<Bytes>, CallError> {
         let Some(name) = find_dropped_name(&self.source, self.catalog(), start) else { return Ok(None) };
-        let previous = read_previous_catalog(&self.source);
-        let successors =
-            previous.map_or(Vec::new(), |previous| list_successors(&previous, self.catalog(), &name));
+        let successors = find_successors(&self.source, &name);
         let prefix = build_subject_key(&name, "");
         let entries =
             TABLE.list_entries(&self.source, start.max(&prefix), MAX_TRANSFERS_PER_RECORD, |key, value| {
