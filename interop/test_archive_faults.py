@@ -5,13 +5,14 @@ import shutil
 import signal
 import subprocess
 import tarfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
 from cluster import BINARY, DIRECTORY, TIMEOUT_S, Cluster, create_session, run_cluster, run_nodes, wait_until
+from known_issues import check_known_issue, mark_known_issue
 from test_archive import (
     Ledger,
     assert_export_fails,
@@ -262,6 +263,16 @@ def test_a_hold_survives_a_restart_of_the_node(tmp_path: Path) -> None:
     assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
 
 
+def replace_disks(cluster: Cluster, indexes: Sequence[int]) -> None:
+    """Has each of the nodes `indexes` fetch a checkpoint, one after the other."""
+    for index in indexes:
+        cluster.stop_node(index, signal.SIGKILL)
+        shutil.rmtree(cluster.directory / f"n{index}")
+        cluster.start_node(index)
+        wait_until(lambda: all(map(cluster.is_ready, indexes)), "the replaced nodes are ready")
+        assert "\ncurlew_checkpoint_installs_total 1\n" in create_session().get(f"{cluster.urls[index]}/metrics").text
+
+
 def stop_only_holder(ledger: Ledger, directory: Path) -> int:
     """Returns a record that the archive lacks, and that only the stopped n2 has."""
     cluster = ledger.cluster
@@ -269,12 +280,7 @@ def stop_only_holder(ledger: Ledger, directory: Path) -> int:
         follower.wait_for_text("has a new base")
     seq = ledger.put_item()
     write_past_retention(ledger)
-    for index in (0, 1):
-        cluster.stop_node(index, signal.SIGKILL)
-        shutil.rmtree(cluster.directory / f"n{index}")
-        cluster.start_node(index)
-        wait_until(lambda: all(map(cluster.is_ready, range(3))), "all nodes are ready")
-        assert "\ncurlew_checkpoint_installs_total 1\n" in create_session().get(f"{cluster.urls[index]}/metrics").text
+    replace_disks(cluster, [index for index in range(len(cluster.urls)) if index != 2])
     cluster.stop_node(2, signal.SIGKILL)
     return seq
 
@@ -310,6 +316,56 @@ def test_a_member_that_returns_after_the_next_timeline_has_begun_fills_the_gap(
             ledger.cluster.run_command("backup", directory)
     for point in (seq, list_timelines(target)[1]["bases"][0]["seq"]):
         assert export_items(target, f"--until={point}") == ledger.compute_items(point)
+
+
+def create_gap(ledger: Ledger, directory: Path) -> int:
+    """Returns a record between timelines 1 and 2 that only the stopped n2 has."""
+    seq = stop_only_holder(ledger, directory)
+    with run_follower(ledger.cluster, directory, ledger.cluster.urls[0]) as follower:
+        follower.wait_for_text("n2 has not said whether it has record")
+        follower.wait_for_text("timeline 1 ends")
+        follower.wait_for_text("timeline 2 has a new base")
+    return seq
+
+
+def test_a_gap_is_filled_after_a_recovery_has_ended_the_next_timeline(tmp_path: Path) -> None:
+    directory, target = tmp_path / "archive", str(tmp_path / "archive")
+    with run_ledger(tmp_path, 3) as ledger:
+        cluster, seq = ledger.cluster, create_gap(ledger, directory)
+        cluster.start_node(2)
+        wait_until(lambda: cluster.is_ready(2), "n2 is ready")
+        for index in (0, 1):
+            cluster.stop_node(index, signal.SIGKILL)
+        flags = [f"--url={cluster.urls[2]}", f"--secret-file={cluster.secret_file}"]
+        arguments = ("recover", "--accept-data-loss", "--lost=n0,n1", *flags)
+        wait_until(lambda: run_offline(*arguments).returncode == 0, "n2 is recovered")
+        wait_until(lambda: cluster.is_ready(2), "n2 is ready")
+        assert run_offline("backup", target, *flags).returncode == 0
+    assert len(list_timelines(target)) == 3
+    assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
+
+
+@mark_known_issue
+def test_a_member_that_returns_after_a_second_gap_fills_the_first(tmp_path: Path) -> None:
+    directory, target = tmp_path / "archive", str(tmp_path / "archive")
+    with run_ledger(tmp_path, 5) as ledger:
+        cluster, seq = ledger.cluster, create_gap(ledger, directory)
+        ledger.put_item()
+        segments = list(cluster.directory.glob("n[0134]/wal-0*"))
+
+        def is_compacted() -> bool:
+            ledger.write_filler(1)
+            return not any(path.exists() for path in segments)
+
+        wait_until(is_compacted, "the running nodes have compacted the record after timeline 2")
+        replace_disks(cluster, [0, 1, 3, 4])
+        cluster.start_node(2)
+        wait_until(lambda: cluster.is_ready(2), "n2 is ready")
+        cluster.run_command("backup", target)
+    timelines = list_timelines(target)
+    assert len(timelines) == 3
+    check_known_issue(timelines[0]["end"]["seq"] >= seq, "a member that fetches a checkpoint discards its held log")
+    assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)
 
 
 def test_a_backup_of_an_older_cluster_version_gets_no_batches(tmp_path: Path) -> None:

@@ -12,12 +12,14 @@ use curlew_archive::{
 use curlew_gateway::token::read_unix_time_ms;
 use curlew_protocol::admin::{BackupSummary, LogHead};
 use curlew_types::{Epoch, Seq};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::watch;
 
 use super::bases::{LatestBase, PendingBase, read_log_head};
 use super::epoch_check::detect_epoch_end;
 use super::log_copier::{CopyEnd, LogCopier, hold_log};
-use super::refills::{extend_previous_timeline, find_previous_timeline};
+use super::refills::{extend_previous_timeline, find_previous_timeline, has_records};
 use super::retry::RetryPolicy;
 use super::scrubs::Scrubs;
 use crate::admin_session::AdminSession;
@@ -56,8 +58,17 @@ struct Archiver<'a> {
     is_stopping: watch::Sender<bool>,
     last_added_base: RefCell<Option<(BaseName, BackupSummary)>>,
     next_prune_at: Cell<Instant>,
-    /// The first record after the previous timeline, while a member may yet supply it.
+    /// The first record of the earliest gap that a member may yet supply.
     gap_seq: Cell<Option<Seq>>,
+}
+
+/// The records that may lie between the timeline `next` and the one before it.
+struct Gap {
+    next: TimelineName,
+    /// That of `next`.
+    first_base: BaseName,
+    /// The first of those records, unless [`MAX_GAP_HOLD_MS`] has passed.
+    held_seq: Option<Seq>,
 }
 
 /// Adds a base to the archive at `target`, and returns its state. With `should_follow` it runs until a signal instead.
@@ -178,8 +189,8 @@ impl Archiver<'_> {
             print_notice(format_args!("archiving to timeline {} after seq {}", name.number, end.seq));
             let (copier, started_at) =
                 (LogCopier::new(self.session, self.store, retry, name, end), Instant::now());
-            let gap_end = self.find_gap(name, first_base, head.time_ms).await?;
-            let copy_end = self.write_timeline(&copier, latest_base, pending_base, gap_end).await;
+            let gaps = self.find_gaps(name, first_base, &head).await?;
+            let copy_end = self.write_timeline(&copier, latest_base, pending_base, &gaps).await;
             // The store may be full. The next single backup then has the space of the obsolete files.
             if !self.should_follow
                 && matches!(&copy_end, Err(error) if matches!(error.downcast_ref(), Some(ArchiveError::Store { .. })))
@@ -195,12 +206,12 @@ impl Archiver<'_> {
                 CopyEnd::Stopped => None,
             };
             let Some(reason) = reason else {
-                if let Some(base) = gap_end.filter(|_| !self.should_follow) {
-                    self.fill_gap(name, base).await;
+                if !self.should_follow {
+                    self.fill_gaps(&gaps).await;
                 }
                 return Ok((name, last_seq));
             };
-            self.gap_seq.set(Some(last_seq.next()));
+            self.gap_seq.set(self.gap_seq.get().into_iter().chain([last_seq.next()]).min());
             print_notice(format_args!(
                 "warning: timeline {} ends at seq {last_seq}, because {reason}",
                 name.number
@@ -216,20 +227,46 @@ impl Archiver<'_> {
         }
     }
 
-    /// Returns `first_base` if records may lie between the previous timeline and that base of `name`, and sets `gap_seq`.
-    async fn find_gap(
+    /// Returns the gap before `first_base` of `name`, and the earlier ones that are still held. It sets `gap_seq`.
+    async fn find_gaps(
         &self,
         name: TimelineName,
         first_base: Option<BaseName>,
-        time_ms: u64,
-    ) -> anyhow::Result<Option<BaseName>> {
+        head: &LogHead,
+    ) -> anyhow::Result<Vec<Gap>> {
         let list = async || Ok(list_timelines(self.store).await?);
         let timelines =
             self.create_retry_policy(MAX_LOG_RETRY_DELAY).run_step("list the archive", list).await?;
-        let previous = first_base.and_then(|base| find_previous_timeline(&timelines, name, base.seq));
-        let is_recent = first_base.is_some_and(|base| time_ms < base.copied_at_ms + MAX_GAP_HOLD_MS);
-        self.gap_seq.set(previous.filter(|_| is_recent).map(|previous| previous.end.seq.next()));
-        Ok(previous.and(first_base))
+        let find_gap = |next: TimelineName, first_base: BaseName| {
+            let previous = find_previous_timeline(&timelines, next, first_base.seq)?;
+            let is_recent = head.time_ms < first_base.copied_at_ms + MAX_GAP_HOLD_MS;
+            Some(Gap { next, first_base, held_seq: is_recent.then(|| previous.end.seq.next()) })
+        };
+        let earlier_gaps = (timelines.iter())
+            .filter(|timeline| {
+                timeline.name.number < name.number && timeline.name.cluster_id == head.cluster_id
+            })
+            .filter_map(|timeline| {
+                let gap = find_gap(timeline.name, *timeline.bases.first()?)?;
+                // After a rollback, the cluster may have other records than those that led to that base.
+                (gap.held_seq.is_some() && has_records(head, timeline, gap.first_base.seq)).then_some(gap)
+            });
+        let gaps = Vec::from_iter(earlier_gaps.chain(first_base.and_then(|base| find_gap(name, base))));
+        self.gap_seq.set(gaps.iter().filter_map(|gap| gap.held_seq).min());
+        Ok(gaps)
+    }
+
+    /// Fills all of `gaps` at once, because each may wait for another member.
+    async fn fill_gaps(&self, gaps: &[Gap]) {
+        let mut held_seqs = Vec::from_iter(gaps.iter().map(|gap| gap.held_seq));
+        let mut fills = FuturesUnordered::from_iter(gaps.iter().enumerate().map(async |(index, gap)| {
+            self.fill_gap(gap.next, gap.first_base).await;
+            index
+        }));
+        while let Some(index) = fills.next().await {
+            held_seqs[index] = None;
+            self.gap_seq.set(held_seqs.iter().flatten().min().copied());
+        }
     }
 
     /// Extends the timeline before `name` towards `first_base`. With `--follow`, it waits for a member that is down.
@@ -250,7 +287,6 @@ impl Archiver<'_> {
             fill.await
         };
         result.unwrap_or_else(|error| print_notice(format_args!("warning: {error:#}")));
-        self.gap_seq.set(None);
     }
 
     async fn check_cluster(&self, head: &LogHead) -> anyhow::Result<()> {
@@ -328,12 +364,10 @@ impl Archiver<'_> {
         copier: &LogCopier<'_>,
         latest_base: Option<LatestBase>,
         pending_base: Option<PendingBase>,
-        gap_end: Option<BaseName>,
+        gaps: &[Gap],
     ) -> anyhow::Result<CopyEnd> {
-        let fill_gap = async {
-            if let Some(base) = gap_end {
-                self.fill_gap(copier.timeline(), base).await;
-            }
+        let fill_gaps = async {
+            self.fill_gaps(gaps).await;
             std::future::pending::<Infallible>().await
         };
         let forward_stop = async {
@@ -345,7 +379,7 @@ impl Archiver<'_> {
             end = copier.copy_log() => end,
             Err(error) = self.maintain_bases(copier, latest_base, pending_base) => Err(error),
             never = copier.renew_holds(self.hold_id, &self.gap_seq), if self.should_follow => match never {},
-            never = fill_gap, if self.should_follow => match never {},
+            never = fill_gaps, if self.should_follow => match never {},
             never = forward_stop => match never {},
         }
     }

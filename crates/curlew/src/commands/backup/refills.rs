@@ -22,7 +22,7 @@ fn find_last_seq(head: &LogHead, timeline: TimelineName) -> Option<Seq> {
 
 /// Returns whether the history of `head` holds the records of `timeline` through `seq`. A rollback of all disks keeps the
 /// epoch, and gives the numbers of its lost records to others.
-fn has_records(head: &LogHead, timeline: &Timeline, seq: Seq) -> bool {
+pub fn has_records(head: &LogHead, timeline: &Timeline, seq: Seq) -> bool {
     let cursor = Cursor {
         epoch: head.cursor.epoch,
         ..timeline.name.create_cursor(seq.min(timeline.end.seq), timeline.end.branch)
