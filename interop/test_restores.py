@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import BINARY, Cluster, create_session, run_nodes, wait_until
+from fault_library import FaultLibrary
 from known_issues import check_known_issue, mark_known_issue, run_faulty_ledger, run_plain_ledger
 from test_archive import create_cluster, follow_cluster, parse_items, parse_lines, stop_follower, wait_for_archive
 
@@ -205,3 +206,37 @@ def test_a_revocation_by_a_fast_clock_refuses_no_token_from_after_the_restore(tm
         restored.run_command("restore", target, f"--until={seq}")
         assert get_call_status(restored, revoked_headers) == 401
         wait_until(lambda: get_call_status(restored, create_headers(restored, "amy")) == 200, "a new token works")
+
+
+def test_a_slow_clock_of_the_command_does_not_date_a_restore_too_early(tmp_path: Path) -> None:
+    """Actions that are due before that time get `isUncertain`."""
+    backup, _ = create_backup_copies(tmp_path)
+    faults = FaultLibrary(tmp_path / "command_faults")
+    faults.set_fault("wall_offset_s", -600)
+    with run_nodes(create_cluster(tmp_path / "restored", 1)) as cluster:
+        start_ms = int(time.time() * 1000)
+        with faults.preload_library():
+            cluster.run_command("restore", backup)
+        url, headers = f"{cluster.urls[0]}/v1/admin", cluster.create_headers("admin")
+        head = create_session().post(url, json={"archive": {"getHead": {}}}, headers=headers).json()
+    assert head["restoredAtMs"] >= start_ms
+
+
+def test_resume_ends_a_restores_pause_of_a_former_action(tmp_path: Path) -> None:
+    def deploy_declarations(cluster: Cluster, **kinds: str) -> None:
+        options = {"action": 'request: () => ({ url: "http://127.0.0.1:1/" }), handler() {}', "task": "handler() {}"}
+        lines = [f"export const {name} = {kind}({{ {options[kind]} }});" for name, kind in kinds.items()]
+        (tmp_path / "app").mkdir(exist_ok=True)
+        (tmp_path / "app/app.ts").write_text('import { action, task } from "@curlew/server";' + "".join(lines))
+        cluster.run_command("deploy", tmp_path / "app")
+
+    with run_nodes(create_cluster(tmp_path / "source", 1)) as source:
+        source.run_command("init")
+        deploy_declarations(source, changed="action", dropped="action", harmful="action", plain="task")
+        source.run_command("pause", "harmful", "plain")
+        source.run_command("backup", tmp_path / "backup")
+    with run_nodes(create_cluster(tmp_path / "restored", 1)) as cluster:
+        cluster.run_command("restore", tmp_path / "backup")
+        deploy_declarations(cluster, changed="task", plain="task")
+        assert cluster.run_command("resume").splitlines() == ["resumed changed", "resumed dropped"]
+        assert cluster.run_command("pause", "--list").splitlines() == ["harmful", "plain"]

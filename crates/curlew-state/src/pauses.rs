@@ -41,6 +41,11 @@ pub(crate) fn is_paused_by_admin(store: &impl ReadStore, name: &str) -> bool {
     store.get(PAUSES_TREE, name.as_bytes()).is_some_and(|value| value != RESTORE_PAUSE)
 }
 
+/// Returns whether only a restore or a recovery has paused `name`.
+pub(crate) fn is_paused_by_restore(store: &impl ReadStore, name: &str) -> bool {
+    store.get(PAUSES_TREE, name.as_bytes()) == Some(RESTORE_PAUSE)
+}
+
 /// Returns whether `name` is paused both by an admin and by a restore or a recovery.
 pub(crate) fn is_pause_retained(store: &impl ReadStore, name: &str) -> bool {
     store.get(PAUSES_TREE, name.as_bytes()) == Some(RETAINED_PAUSE)
@@ -134,7 +139,9 @@ pub(crate) fn list_rollback_pause_effects<'a>(
 ) -> Vec<Effect<'a>> {
     let (mut effects, mut moved_ids) = (Vec::new(), BTreeSet::new());
     for (task, added) in list_displaced_paused_tasks(store, (current, new), retained) {
-        if current.get_task_by_id(added.id).is_none() && moved_ids.insert(task.id) {
+        // A name keeps its pause, whose cause another effect would change.
+        if current.get_task_by_id(added.id).is_none() && moved_ids.insert(task.id) && added.name != task.name
+        {
             if new.get_task(&task.name).is_none() && new.get_procedure(&task.name).is_none() {
                 effects.push(Effect::SetPaused { name: &task.name, is_paused: false });
             }

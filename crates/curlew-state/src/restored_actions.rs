@@ -6,7 +6,7 @@ use curlew_types::{Catalog, Name, TaskSchema};
 use crate::Version;
 use crate::builtin_tables::BuiltinTable;
 use crate::encoding::{decode_value, encode_value};
-use crate::pauses::{is_pause_retained, is_paused, is_paused_by_admin};
+use crate::pauses::{is_pause_retained, is_paused, is_paused_by_restore};
 use crate::store::{METADATA_TREE, RESTORE_TIME_KEY, ReadStore, Trees};
 
 const TABLE: BuiltinTable = BuiltinTable::ActionValues;
@@ -44,8 +44,7 @@ pub(crate) fn list_actions_to_pause<'a>(
     // `curlew resume` keeps a pause that an admin has set too, so only a running action shows that it was called.
     let has_running_action = actions.iter().any(|task| !is_paused(store, &task.name));
     let has_restore_pause = actions.iter().any(|TaskSchema { name, .. }| {
-        (is_paused(store, name) && !is_paused_by_admin(store, name))
-            || (is_pause_retained(store, name) && !has_running_action)
+        is_paused_by_restore(store, name) || (is_pause_retained(store, name) && !has_running_action)
     });
     let may_be_copy = !has_running_action && store.get(METADATA_TREE, RESTORE_TIME_KEY).is_some();
     let needs_pause = |task: &&TaskSchema| match current.get_task_by_id(task.id) {

@@ -109,7 +109,7 @@ pub enum RestoreRequest {
         skipped_key_count: u64,
         /// Whether those count from the start of the block of keys that a table is in, and not from its highest key.
         is_from_block_start: bool,
-        /// The time of the restore, which the cluster stores for its archive.
+        /// The time of the restore by the command's clock. The cluster stores it, or the node's time if that is later.
         time_ms: Option<u64>,
     },
 }

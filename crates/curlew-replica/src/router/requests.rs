@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use curlew_consensus::MemberRole;
-use curlew_protocol::admin::AdminRequest;
+use curlew_protocol::admin::{AdminRequest, RestoreRequest};
 use curlew_protocol::flow_control::{Channel, Credits};
 use curlew_protocol::link::{Call, LinkRequest, LinkResponse, Role, UnavailableReason, create_probe_padding};
 use curlew_protocol::watch_link::{EvaluationId, Watch};
@@ -261,7 +261,11 @@ impl Router {
             AdminRequest::Backup(request) => {
                 return self.accept_bulk_request(now, address, BulkRequest::Backup(request), outbox);
             }
-            AdminRequest::Restore(request) => {
+            AdminRequest::Restore(mut request) => {
+                // A time that is too early would leave actions that lost records have sent without `isUncertain`.
+                if let RestoreRequest::Finish { time_ms: Some(time_ms), .. } = &mut request {
+                    *time_ms = now.wall_ms.max(*time_ms);
+                }
                 return self.accept_bulk_request(now, address, BulkRequest::Restore(request), outbox);
             }
             AdminRequest::Table(request) => {

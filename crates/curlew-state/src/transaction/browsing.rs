@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::builtins::{TARGET_PAGE_BYTES, create_arguments_error, encode_nested_value, encode_result};
 use super::{ScanOptions, Source, Transaction};
-use crate::pauses::{is_pause_retained, list_paused_names};
+use crate::pauses::{is_pause_retained, is_paused_by_restore, list_paused_names};
 
 /// What encloses a listed row's field: the page, its list and the row.
 const LISTED_FIELD_DEPTH: usize = 3;
@@ -112,6 +112,7 @@ impl Transaction<'_> {
             "tasks": Vec::from_iter(catalog.tasks().map(|task| &task.name)),
             "actions": Vec::from_iter(actions.map(|task| &task.name)),
             "paused": paused,
+            "restorePauses": Vec::from_iter(paused.iter().filter(|name| is_paused_by_restore(&self.source, name))),
             "retainedPauses": Vec::from_iter(paused.iter().filter(|name| is_pause_retained(&self.source, name))),
         }))
     }

@@ -51,6 +51,8 @@ pub async fn run_resume(options: ResumeOptions) -> anyhow::Result<()> {
 async fn choose_resumed_actions(client: &HttpClient) -> anyhow::Result<Vec<String>> {
     let description = fetch_description(client).await?;
     let mut names = description.list_paused_actions();
+    // A deploy may have dropped an action since the restore, or given its name to another declaration.
+    names.extend(description.restore_pauses.into_iter().filter(|name| !description.actions.contains(name)));
     if names.is_empty() {
         print_notice("No action is paused. To resume anything else, name it.");
     }
@@ -66,6 +68,7 @@ async fn choose_resumed_actions(client: &HttpClient) -> anyhow::Result<Vec<Strin
 #[serde(default, rename_all = "camelCase")]
 struct Description {
     paused: Vec<String>,
+    restore_pauses: Vec<String>,
     retained_pauses: Vec<String>,
     actions: Vec<String>,
 }
