@@ -9,3 +9,6 @@
 **Fix.** A live result also holds at the previous page's `seq`, so the list keeps that until the new page gets another result. Only the TypeScript client has live lists.
 
 **Test.** `live-list.test.ts: loadMore keeps the seq if another live query already watches the next page`.
+
+**A regression of that fix.** An independent model tester of the fix found, with a scripted gateway, that the list kept the previous history's `seq` if the new page's result
+was the first to arrive from a restored cluster. The list now keeps a `seq` only if the live results have reached it. The test is `a page from a restored cluster does not keep the previous history's seq`.

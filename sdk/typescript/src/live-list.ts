@@ -155,7 +155,11 @@ export class LiveList<Row> {
     const previousSeq = this.getPageSeq(previousPage);
     const isAsNew = status === "live" || seq >= previousSeq;
     if (result === undefined || !isAsNew) return previousPage;
-    page.firstSeqs ??= { own: seq, previous: previousSeq };
+    // After a restore, the previous page's `seq` may be one that the new history has not reached.
+    page.firstSeqs ??= {
+      own: seq,
+      previous: previousSeq <= this.client.liveStore.groupSeq ? previousSeq : seq,
+    };
     return page;
   }
 

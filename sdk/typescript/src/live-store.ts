@@ -78,6 +78,11 @@ export class LiveStore {
     return this.viewsByCallKey.size === 0;
   }
 
+  /** The record through which the live results hold. */
+  get groupSeq(): number {
+    return this.groupPosition.seq;
+  }
+
   /** Returns a copy of `call`. Throws a `CurlewError` if no frame can hold it. */
   prepareCall(call: QueryCall): Call {
     const copy = copyCall(call.name, call.args);

@@ -134,6 +134,16 @@ test("loadMore keeps the seq if another live query already watches the next page
   expect(list.getSnapshot().seq).toBe(6);
 });
 
+test("a page from a restored cluster does not keep the previous history's seq", async () => {
+  const { harness, list } = await openList({ pageSize: 1 });
+  harness.deliverResults(100, { list: createRows(1) });
+  await harness.acceptConnection({ epoch: "e2" });
+  list.loadMore();
+  harness.deliverResults(2, { list: createRows(2, 3) });
+  await harness.advanceTime(1_000);
+  expect(list.getSnapshot()).toMatchObject({ status: "live", rows: createRows(2, 3), seq: 2 });
+});
+
 test("a page that is refused fails the list, which keeps its rows", async () => {
   const { harness, list, log } = await openList({ pageSize: 1 });
   harness.deliverResults(1, { list: createRows(1) });
