@@ -52,9 +52,12 @@ pub(crate) fn answer_probe(node: &mut Node, from: &NodeName, sender: Sender, pro
 }
 
 pub(crate) fn handle_report(node: &mut Node, from: &NodeName, sender: Sender, report: &Report) {
-    let own = node.context.sender;
+    let (own, is_new_boot) = (node.context.sender, !node.context.peers.is_running_boot(from, sender));
     if report.to_boot_id != own.boot_id || !node.context.peers.insert_report(from, sender, report) {
         return;
+    }
+    if is_new_boot {
+        node.paths.clear_pings(from);
     }
     node.paths.record_probe(from, node.context.now.saturating_sub(report.probe_sent_at));
     observe_epochs(node, report);

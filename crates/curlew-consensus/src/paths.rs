@@ -132,6 +132,13 @@ impl Paths {
         round_trips.push_front(round_trip);
     }
 
+    /// Forgets the pings to a peer that has restarted. Its new process cannot answer them, so they would make it look slow.
+    pub fn clear_pings(&mut self, name: &NodeName) {
+        if let Some(path) = self.paths.get_mut(name) {
+            path.pings.clear();
+        }
+    }
+
     /// Notes the log's new entries, and returns whether a large one has yet to commit.
     fn observe_log(&mut self, run_time: Duration, group: &RaftGroup) -> bool {
         let (log, commit_index) = (group.get_log(), group.get_commit_index());

@@ -211,6 +211,23 @@ fn transfer_to_an_unknown_or_stopped_member_changes_nothing() {
 }
 
 #[test]
+fn restarted_node_keeps_the_leadership_after_an_immediate_transfer() {
+    for (seed, downtime_ms) in (0..).zip([100, 200, 300, 400, 600].repeat(2)) {
+        let mut cluster = Cluster::start([3, 5][seed as usize % 2], seed);
+        let (leader, term) = (cluster.get_leader(), get_term(&cluster));
+        let restarted = (leader + 1) % cluster.nodes.len();
+        run_load(&mut cluster, seconds(1));
+        cluster.kill(restarted);
+        run_load(&mut cluster, milliseconds(downtime_ms));
+        cluster.restart(restarted);
+        run_load(&mut cluster, milliseconds(50));
+        assert_eq!(transfer_leadership(&mut cluster, leader, restarted), Ok(()));
+        run_load(&mut cluster, seconds(3));
+        assert_eq!((cluster.get_leader(), get_term(&cluster).0), (restarted, term.0 + 1), "{downtime_ms} ms");
+    }
+}
+
+#[test]
 fn operators_choice_outranks_a_priority_for_a_minute() {
     let mut cluster = Cluster::start(3, 1);
     set_priority(&mut cluster, 2, 1);
