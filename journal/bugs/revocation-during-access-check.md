@@ -22,10 +22,19 @@ connection. Such a listener now waits in the same state until the stream reports
 **Tests.** `a_revoked_listener_gets_the_last_event_that_awaits_an_access_check`, which was expected to fail before, the three tests after it, and `a_watch_that_ends_with_a_revocation_does_not_overtake_the_last_events`.
 On real processes, `a_revoked_listener_gets_its_last_event_after_a_write_that_its_rule_reads`.
 
-## Open
+## A gateway credential
 
-With the fix, a gateway credential's listener still misses the event, unless another listener keeps the room's permit. The first record ends the permit, so the event never reaches the gateway, and a revoked token
-gets no new permit. A permit through the revoking record would let a stolen credential read a room's history with a token that was revoked for being stolen.
-`a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_that_its_rule_reads` is expected to fail.
+Its listener still missed the event, unless another listener kept the room's permit. The first record ended the permit, so the event never reached the gateway, and a revoked token got no new one. A new permit would let a
+stolen credential read a room's history with a token that was revoked for being stolen.
+
+For 3 s of cluster time after its first revocation, a token now extends a permit that the link already has. The extension ends with that record, or earlier where the rule refuses, and has no witness. So the link gets only events that
+the token would have got it just before the revocation. The gateway's revoked listener waits for a paused room that has a permit, within the same 1 s.
+
+`a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_that_its_rule_reads` was expected to fail before.
+`a_revoked_token_extends_a_permit_only_briefly_and_only_over_allowed_events_before_its_first_revocation` checks the limits on a raw link.
+
+## Limits
+
+A listener does not wait for a room whose permit was evicted, or lost in a switch of nodes.
 
 A connection with a join or a token refresh in progress does not wait either, because that operation holds its stream and cannot finish.

@@ -107,6 +107,12 @@ impl Version {
         })
     }
 
+    /// Returns the time of the first revocation of the token of `auth`, and the first record that may have made it.
+    pub fn find_first_revocation(&self, auth: &Auth) -> Option<(u64, Seq)> {
+        let revocations = list_subject_revocations(self.store(), auth.subject.as_deref()?.as_bytes());
+        revocations.into_iter().find(|&(time_ms, _)| auth.check_revocation(|_| Some(time_ms)).is_err())
+    }
+
     /// Returns the subjects that record `from` or a later one has revoked.
     pub fn list_revocations(&self, from: Seq) -> Vec<Revocation> {
         let (mut revocations, start) = (Vec::new(), from.0.to_be_bytes());

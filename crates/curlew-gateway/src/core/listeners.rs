@@ -60,13 +60,14 @@ pub(super) fn end_refused_memberships(shard: &mut ShardState, id: ConnectionId) 
     continue_stream(shard, id, Priority::Urgent);
 }
 
-/// Returns whether the room buffers have unread events of connection `id` through `end`, and no earlier one is missing.
-/// A revoked token gets no permit, so its listener does not wait for a paused room.
-pub(super) fn has_buffered_events(shard: &ShardState, id: ConnectionId, end: Position) -> bool {
+/// Returns whether connection `id` may have unread events through `end`, in the room buffers or in a paused room, and no
+/// earlier one is missing. A revoked token gets no new permit, so its listener does not wait for a room without one.
+pub(super) fn has_pending_events(shard: &ShardState, id: ConnectionId, end: Position) -> bool {
     let listener = &shard.connections[id].listener;
-    shard.rooms.has_unread_through(listener, end)
+    let iterate_pauses = || shard.rooms.iterate_pauses(listener).filter(|pause| pause.position < end);
+    (shard.rooms.has_unread_through(listener, end) || iterate_pauses().next().is_some())
         && !shard.rooms.needs_history(listener)
-        && shard.rooms.iterate_pauses(listener).all(|pause| pause.position >= end)
+        && iterate_pauses().all(|pause| pause.has_permit)
 }
 
 /// Closes connection `id` if it is revoked, and its last events have been written or their deadline has passed.
@@ -74,7 +75,7 @@ pub(super) fn end_revoked_stream(shard: &mut ShardState, id: ConnectionId) {
     if let Some(last_events) =
         shard.connections.get(id).and_then(|connection| connection.last_events.as_ref())
         && (shard.now >= last_events.deadline
-            || last_events.through.is_some_and(|end| !has_buffered_events(shard, id, end)))
+            || last_events.through.is_some_and(|end| !has_pending_events(shard, id, end)))
     {
         queue_buffered_events(shard, id);
         closing::close_revoked_connection(shard, id, CallError::from_revocation());

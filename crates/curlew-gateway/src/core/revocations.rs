@@ -45,13 +45,14 @@ pub(super) fn handle_revocations(shard: &mut ShardState, revocations: &[Revocati
     }
 }
 
-/// Returns the frontier at the first revocation of connection `id`, if an access check holds events before it.
+/// Returns the frontier at the first revocation of connection `id`, if an access check or a pause holds events before it.
 fn find_held_end(shard: &ShardState, id: ConnectionId) -> Option<Position> {
     let (connection, frontier) = (&shard.connections[id], shard.stream.get_frontier()?.position);
     let end = match &connection.last_events {
         Some(last_events) => last_events.through.unwrap_or(frontier),
         None => connection.can_await_last_events().then_some(frontier)?,
     };
-    let is_held = shard.grants.get_hold(connection.listener.get_unread()).is_some_and(|hold| hold < end);
-    (is_held && listeners::has_buffered_events(shard, id, end)).then_some(end)
+    let is_held = shard.grants.get_hold(connection.listener.get_unread()).is_some_and(|hold| hold < end)
+        || shard.rooms.iterate_pauses(&connection.listener).any(|pause| pause.position < end);
+    (is_held && listeners::has_pending_events(shard, id, end)).then_some(end)
 }

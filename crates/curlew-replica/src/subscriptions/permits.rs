@@ -24,6 +24,8 @@ const MIN_BUDGET_BYTES: usize = 16 * PERMIT_OVERHEAD_BYTES;
 /// The event data of the pages that answer one request. They are outside the stream's window.
 const MAX_PAGES_BYTES: usize = 256 << 10;
 const MAX_ROOMS_PER_NOTICE: usize = 4096;
+/// How long after its revocation a token extends an existing permit through the revoking record.
+const LAST_EVENTS_PERIOD_MS: u64 = 3000;
 
 /// A link, and a number that increases with the age of its permits.
 type PermitKey = (LinkId, u64);
@@ -301,10 +303,19 @@ impl Permits {
             (results.address.link, &results.checks[index]);
         let state = self.links.get_mut(&link)?;
         let token_expires_ms = read_token_expiry_ms(auth).unwrap_or(u64::MAX);
-        let is_token_valid = token_expires_ms > version.time_ms() && version.check_revocation(auth).is_ok();
-        let Some(proven_through) = results.proven_ends[index].filter(|_| is_token_valid) else {
+        let Some(proven_through) =
+            results.proven_ends[index].filter(|_| token_expires_ms > version.time_ms())
+        else {
             return state.ids.get(room).copied();
         };
+        if let Some((revoked_ms, seq)) = version.find_first_revocation(auth) {
+            // A new permit would give a stolen token the room's history.
+            let id = *state.ids.get(room)?;
+            if results.time_ms.max(version.time_ms()) < revoked_ms.saturating_add(LAST_EVENTS_PERIOD_MS) {
+                self.extend_permit((link, id), proven_through.min(Position::end_of(seq)));
+            }
+            return Some(id);
+        }
         let id = match state.ids.get(room) {
             Some(&id) => id,
             None => {

@@ -230,6 +230,46 @@ fn a_permit_ends_with_the_revocation_of_its_token() {
     check_end_of_access(fixture, &cluster.mint_token("ann", &[]).unwrap(), "own:ann", revoke, &[]);
 }
 
+#[test]
+fn a_revoked_token_extends_a_permit_only_briefly_and_only_over_allowed_events_before_its_first_revocation() {
+    let (cluster, admin) = start_application(1);
+    let revoke = "export const revoke = mutation({ args: { subject: t.string() }, handler: (ctx, { subject }) => ctx.revoke(subject) });";
+    cluster.deploy(create_application(&format!("{SOURCE} {revoke}")).path()).unwrap();
+    for (id, subject) in (1u64..).step_by(2).zip(["prompt", "late", "withdrawn", "unpermitted"]) {
+        let put_seat = |id, is_active| {
+            admin.call("putSeat", json!({"id": id, "subject": subject, "isActive": is_active}))
+        };
+        put_seat(id, true);
+        let token = cluster.mint_token(subject, &[]).unwrap();
+        let mut link = Link::open(&cluster, post_for_cursor(&admin, "lobby"), &["desk"]);
+        if subject != "unpermitted" {
+            // The first verdict on a table covers only its own version.
+            for _ in 0..2 {
+                link.check_access(&token, "desk", link.start.position);
+                link.take_stream_texts(&admin);
+            }
+        }
+        put_seat(id + u64::from(subject != "withdrawn"), subject != "withdrawn");
+        post_message(&admin, &["desk"], "before");
+        let started_at = Instant::now();
+        for _ in 0..2 {
+            admin.call("revoke", json!({"subject": subject}));
+            post_message(&admin, &["desk"], "after");
+        }
+        if subject == "late" {
+            let end_ms = read_unix_time_ms() + 4000;
+            wait_until("the period for last events ends", || read_unix_time_ms() >= end_ms);
+        }
+        assert_eq!(link.take_stream_texts(&admin), [""; 0], "{subject}");
+        link.check_access(&token, "desk", post_for_cursor(&admin, "lobby").position);
+        let may_be_late = started_at.elapsed() > Duration::from_secs(2);
+        for texts in [link.take_stream_texts(&admin), link.read_history_texts("desk")] {
+            let expected: &[&str] = if subject == "prompt" { &["before"] } else { &[] };
+            assert!(texts == expected || (may_be_late && texts.is_empty()), "{subject}: {texts:?}");
+        }
+    }
+}
+
 /// Returns a token of ann that is valid for a few seconds, and a Unix time at which it has expired.
 fn mint_short_token(cluster: &LocalCluster) -> (String, u64) {
     let (now_ms, lifetime) = (read_unix_time_ms(), Duration::from_secs(6));

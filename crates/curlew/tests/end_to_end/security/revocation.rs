@@ -162,12 +162,12 @@ fn a_revoked_listener_gets_its_last_event_after_a_write_that_its_rule_reads() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a revoked token gets no permit for its last events")]
 fn a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_that_its_rule_reads() {
-    let cluster = start_revoking_application();
-    let (_gateway, url) = start_restricted_gateway(&cluster);
-    let missed_count = count_missed_events(&cluster, &url, false);
-    assert_eq!(missed_count, 0, "known issue: a revoked token gets no permit for its last events");
+    for has_watch in [false, true] {
+        let cluster = start_revoking_application();
+        let (_gateway, url) = start_restricted_gateway(&cluster);
+        assert_eq!(count_missed_events(&cluster, &url, has_watch), 0, "has_watch: {has_watch}");
+    }
 }
 
 #[test]
