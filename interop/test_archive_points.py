@@ -198,29 +198,39 @@ def test_the_end_of_an_archive_does_not_pass_the_time_of_a_running_call(tmp_path
         check_known_issue(not any(has_late_record() for _ in range(40)), "a record has committed behind the end")
 
 
-@mark_known_issue
+def is_time_stalled(ledger: Ledger) -> bool:
+    first_seq = ledger.call_mutation("addNote", text="")
+    time.sleep(0.1)
+    ledger.call_mutation("addNote", text="")
+    records = parse_lines(ledger.cluster.run_command("log", f"--from={first_seq}"))
+    return bool(records[0]["timeMs"] == records[-1]["timeMs"])
+
+
 def test_a_time_exports_no_later_write_after_a_stall_that_the_backup_did_not_follow(tmp_path: Path) -> None:
     target = str(tmp_path / "archive")
     with run_faulty_ledger(tmp_path, 1) as (ledger, faults):
         ledger.cluster.run_command("backup", target, "--retain=1h")
         expected_items = ledger.compute_items(ledger.put_item())
         faults.set_fault("wall_offset_s", -600)
-
-        def is_stalled() -> bool:
-            first_seq = ledger.call_mutation("addNote", text="")
-            time.sleep(0.1)
-            ledger.call_mutation("addNote", text="")
-            records = parse_lines(ledger.cluster.run_command("log", f"--from={first_seq}"))
-            return bool(records[0]["timeMs"] == records[-1]["timeMs"])
-
-        wait_until(is_stalled, "cluster time stands still")
+        wait_until(lambda: is_time_stalled(ledger), "cluster time stands still")
         time_ms = read_time_ms()
         time.sleep(0.1)
         ledger.call_mutation("deleteItems")
         faults.clear_fault("wall_offset_s")
-        wait_until(lambda: not is_stalled(), "cluster time advances")
+        wait_until(lambda: not is_time_stalled(ledger), "cluster time advances")
+        later_items, later_time_ms = ledger.compute_items(ledger.put_item()), read_time_ms() + 1
         ledger.cluster.run_command("backup", target, "--retain=1h")
-    result = run_offline("export", "items", f"--from-backup={target}", f"--until={format_time(time_ms)}")
-    is_refused = "is uncertain" in result.stderr
-    assert is_refused or result.returncode == 0, result.stderr
-    check_known_issue(is_refused or parse_items(result.stdout) == expected_items, "the export has a later write")
+    check_export(target, format_time(time_ms), expected_items)
+    assert export_items(target, f"--until={format_time(later_time_ms)}") == later_items
+
+
+def test_a_token_stays_valid_when_a_slow_clock_is_corrected_by_more_than_its_lifetime(tmp_path: Path) -> None:
+    with run_faulty_ledger(tmp_path, 1) as (ledger, faults):
+        for _ in range(3):
+            faults.set_fault("wall_offset_s", -48 * HOUR_S)
+            wait_until(lambda: is_time_stalled(ledger), "cluster time stands still")
+            faults.clear_fault("wall_offset_s")
+            # Each call asserts that it is not refused.
+            for _ in range(20):
+                ledger.put_item()
+            wait_until(lambda: not is_time_stalled(ledger), "cluster time advances")

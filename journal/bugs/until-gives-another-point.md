@@ -20,11 +20,21 @@
 
 A number of an abandoned history needs `--timeline`, also past the later timeline's end. `end.time` is 250 ms older, and a stop takes 250 ms longer. A time costs two more listings.
 
+## A stall that the backup did not follow
+
+A single node's clock stepped back while no backup ran, and a time then included a later delete. The stall's records were in one file, like a burst of writes. Only the leader can tell the two apart.
+
+Before it runs a call or task while its clock is 2 s or more behind the last record, it now adds one record that stores that time in the state (`stalled_time.rs`). A base therefore has the mark too. A time whose last record has
+the marked time is refused, unless that record had been archived by then. A burst gets no mark.
+
+**Cost.** One record for each stall, and one entry in tree 61. The refusal lasts until the next record with a later time, so it includes times after the stall's last write.
+
+**Tests.** `test_a_time_exports_no_later_write_after_a_stall_that_the_backup_did_not_follow`, which failed before, and `only_a_time_that_is_far_ahead_of_the_leaders_clock_has_a_mark`.
+
 ## What remains
 
-**A stall that the backup did not follow.** If its records all went into one file, it looks like a burst of writes. So does any stall in a copy of an archive that has lost its modification
-times, unless it spans three files. `test_a_time_exports_no_later_write_after_a_stall_that_the_backup_did_not_follow` is expected to fail: a single node's clock steps back,
-and a time then includes a later delete. The archive equals that of a right clock and an earlier delete, so no check of it can help. The records would have to mark a stalled time. That was not built.
+**A stall without a mark.** Before an upgrade from 0.4.0 is finalized, the leader writes no mark, because that release lacks its tree. If the stall's records all went into one file, the archive equals that of a
+right clock and a burst of writes, so no check of it can help. `a_stalled_time_has_a_mark_at_the_first_cluster_version` is expected to fail. A step of less than 2 s has no mark either, and misdates a record by less than that.
 
 **A late record.** One that takes over 250 ms from its time to the read node's log, while that log has no other unapplied entry, falls behind the head. An export at the head's time lacks
 it, and a later export at that time has it. The call was unacknowledged at the first export. With `--speculation-threads 0`, 8 mutations of about 0.75 s gave 3 such times. With 2 threads they gave none,

@@ -261,7 +261,9 @@ async fn check_time(logs: &[(u64, u64)], until_ms: u64) -> Result<(), String> {
     fixture.set_head(1, logs.len() as u64 + 1, 900_000).await;
     let timelines = list_timelines(&fixture.store).await.unwrap();
     let plan = plan_restore(&timelines, create_time_point(until_ms), None).unwrap();
-    plan.check_time(&fixture.store, last_record.0, last_record.1).await.map_err(|error| error.to_string())
+    plan.check_time(&fixture.store, last_record.0, last_record.1, false)
+        .await
+        .map_err(|error| error.to_string())
 }
 
 #[tokio::test]

@@ -44,7 +44,14 @@ fn has_early_successor(files: &[DatedFile], seq: Seq, until_ms: u64) -> bool {
 
 impl RestorePlan {
     /// Fails if the point is a time, and it is uncertain that record `seq`, of cluster time `time_ms`, was the last by then.
-    pub async fn check_time(&self, store: &Store, seq: Seq, time_ms: u64) -> Result<()> {
+    /// `has_stall_mark` says whether the state at `seq` marks `time_ms` as a time that stood still.
+    pub async fn check_time(
+        &self,
+        store: &Store,
+        seq: Seq,
+        time_ms: u64,
+        has_stall_mark: bool,
+    ) -> Result<()> {
         let Point::TimeMs(until_ms) = self.until else { return Ok(()) };
         let first_seq = self.bases.iter().find(|base| base.time_ms < time_ms).map_or(Seq(0), |base| base.seq);
         let bases = store.list_files_after(&self.timeline.format_bases_directory(), "").await?;
@@ -69,7 +76,9 @@ impl RestorePlan {
         });
         let mut files = Vec::from_iter(bases.chain(logs));
         files.sort_by_key(|file| (file.last_seq, file.written_at_ms));
-        let reason = if has_stalled_time(&files, seq, time_ms, until_ms) {
+        let was_archived = files.iter().any(|file| file.last_seq >= seq && file.written_at_ms <= until_ms);
+        let reason = if (has_stall_mark && !was_archived) || has_stalled_time(&files, seq, time_ms, until_ms)
+        {
             format!(
                 "cluster time stood still at {}, so the records through seq {seq} may be later",
                 format_time(time_ms)

@@ -20,7 +20,7 @@ pub enum BuiltinTable {
     RateWindows = 59,
     /// The end of a window, followed by its key.
     RateWindowsByEnd = 60,
-    /// The values that all actions share, by the keys of `crate::actions`. It needs cluster version 2.
+    /// The values that all actions share, by the keys of `crate::actions`, and the mark of a stalled time. It needs cluster version 2.
     ActionValues = 61,
 }
 

@@ -13,7 +13,10 @@ use curlew_archive::{
 use curlew_node::disk::FileDisk;
 use curlew_protocol::admin::BackupSummary;
 use curlew_replica::BackupReplay;
-use curlew_state::{Batch, BatchError, REVOCATIONS_TREE, RevocationTimes, TreeId, Version};
+use curlew_state::{
+    Batch, BatchError, REVOCATIONS_TREE, RevocationTimes, STALLED_TIME_TREE, TreeId, Version,
+    decode_stalled_time_ms,
+};
 use curlew_storage::{Checkpoint, CheckpointStore, RangeInfo};
 use curlew_types::Seq;
 use futures_util::{StreamExt, stream};
@@ -150,11 +153,15 @@ impl LocalBackup {
                     print_notice(format_args!("warning: {error}; an earlier base is used instead"));
                 }
                 result => {
+                    let backup = result?;
                     if files.is_empty() {
-                        plan.check_time(&archive, base.seq, base.time_ms).await?;
+                        let stalled_ms =
+                            find_tree_entry(&backup.checkpoint, STALLED_TIME_TREE, decode_stalled_time_ms)?;
+                        plan.check_time(&archive, base.seq, base.time_ms, stalled_ms == Some(base.time_ms))
+                            .await?;
                     }
                     let log = (!files.is_empty()).then(|| ArchivedLog { archive, plan: plan.clone(), files });
-                    return Ok(Self { log, ..result? });
+                    return Ok(Self { log, ..backup });
                 }
             }
         }
@@ -274,7 +281,10 @@ impl ArchivedLog {
             bar.set_position(seq.0 - base_seq.0);
         }
         let version = replay.publish_version();
-        Ok(self.plan.check_time(&self.archive, version.seq(), version.time_ms()).await?)
+        Ok(self
+            .plan
+            .check_time(&self.archive, version.seq(), version.time_ms(), version.is_time_stalled())
+            .await?)
     }
 }
 

@@ -313,8 +313,11 @@ impl Scheduler {
         self.last_run = take_turn(&mut self.sequencer, step, id, turn, Duration::ZERO);
     }
 
-    /// Gives the window's next item its turn, and returns whether there was one.
+    /// Gives the window's next item its turn, or first marks a stalled time. Returns whether there was an item.
     pub fn take_first_turn(&mut self, step: &mut Step<'_>) -> bool {
+        if self.has_scheduled_entry() && step.pipeline.overlay.commit_stall_mark(step.time_ms) {
+            return true;
+        }
         if self.window.get_first_id().is_some_and(|id| self.sequencer.table[id].get_call().is_none()) {
             self.sequencer.tasks.read_task_writes(&mut step.pipeline.overlay);
             // The earliest task of the index may itself follow one that has an earlier given time.

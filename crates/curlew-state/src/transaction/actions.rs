@@ -40,7 +40,7 @@ struct ParkedOccurrence {
 }
 
 /// Puts `value` at `key` of `table`, or deletes the entry, as a part of the open record.
-pub(super) fn record_entry_write(
+pub(crate) fn record_entry_write(
     overlay: &mut Overlay,
     table: BuiltinTable,
     key: &[u8],

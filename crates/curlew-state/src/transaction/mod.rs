@@ -26,6 +26,7 @@ use curlew_types::{
 };
 
 pub use actions::ActionInputs;
+pub(crate) use actions::record_entry_write;
 use buffers::{BorrowedBuffers, Buffers};
 pub use tables::ScanOptions;
 pub use tasks::ScheduleOptions;

@@ -23,6 +23,7 @@ mod serial_skips;
 mod shapes;
 mod size_limit;
 mod speculation;
+mod stalled_time;
 mod started_actions;
 mod stored_times;
 mod task_backfills;
