@@ -20,6 +20,9 @@ An outcome that has expired but is not removed yet refuses the key too, so no de
 Past that the oldest are evicted. Refusing new calls was the alternative, but it would stop a cluster above 259 keyed calls a second that works today.
 So one busy subject shortens the window for all. `curlew_idempotency_window_seconds` extrapolates the rate, and so falls before the first eviction.
 
+No design avoids both that eviction and a refusal. Keys are opaque, so a state of B bits has at most 2^B values, and past some count two different sets of used keys leave the same one. A key that is in only one of them must be
+refused after the first history, and run after the second. So bounded memory either runs a retry again, or refuses a new call. A larger budget only moves that rate. `a_subject_that_fills_the_budget_keeps_its_own_keys` is expected to fail.
+
 **Cost.** 2,000,000 keyed calls of one subject, at 100 a second of simulated time in batches of 64, ran through the state crate's test fixture, with formats 5 and 6 alternating.
 It was the optimized test profile, on 32 busy cores of an Intel Xeon.
 

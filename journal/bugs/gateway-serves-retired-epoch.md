@@ -25,6 +25,9 @@ keep a gateway down whenever one node is.
 ## What remains
 
 A new gateway cannot know of a recovery whose nodes it does not reach. That includes a replaced pod, since the chart's directory is an `emptyDir`.
+It has the same flags, the same empty directory and the same messages as in a run without a recovery, in which the silent nodes are merely down. It must serve in that run, so it serves in both.
+`a_replaced_gateway_does_not_serve_lost_members` is expected to fail.
+
 A gateway that cannot write the file logs an error and serves, because refusing would prolong the outage that the recovery ended.
 It [retries the write](failed-epoch-write-was-not-retried.md).
 

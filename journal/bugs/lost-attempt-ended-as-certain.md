@@ -14,5 +14,6 @@ recorded a charged card as unpaid. Release 0.4.0 did the same.
 
 **Cost.** One entry in tree 61, at cluster version 2, and one lookup for each applied batch. An occurrence that is scheduled later with an `atMs` before that time is uncertain too, because a task does not store when it was scheduled.
 A recovery before the upgrade from 0.4.0 is finalized stores nothing, since a member of that release would not. `an_occurrence_is_uncertain_after_a_recovery_at_the_first_cluster_version` shows that, and is expected to fail.
+No complete fix exists there: a leader of 0.4.0 computes `isUncertain` with that release's code. An upgraded leader at version 1 could store the time in a record of its own only in a form that 0.4.0 applies alike. That was not tried.
 
 **Tests.** `only_an_occurrence_that_was_due_before_a_restore_or_a_recovery_is_uncertain` and `an_occurrence_that_waited_for_a_retry_is_uncertain_after_a_restore_or_a_recovery`.

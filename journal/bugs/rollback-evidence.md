@@ -62,8 +62,8 @@ member without an id is down. A node whose `--peers` lists as many absent strang
   `old_disk_waits_for_peers_that_its_membership_lacks`
 - `storage::files_from_before_the_last_start_are_copies_even_if_they_overwrite_in_place` and `files_from_before_a_renewal_are_copies_and_no_renewal_adopts_them`
 - `faults::copies_of_running_nodes_that_are_restored_in_place_wait_for_recover_and_give_a_gap_notice`
-- Expected to fail, in `consensus`: `old_disk_forms_no_majority_while_the_other_copies_are_unreachable` and
-  `former_sole_voter_with_its_old_disk_and_peers_does_not_serve_alone`
+- Expected to fail, in `consensus`: `old_disk_forms_no_majority_without_a_write_whose_other_copies_are_unreachable` and
+  `former_sole_voter_with_its_old_disk_and_peers_does_not_serve`
 
 The reproductions of K2 and K3 needed one changed step each, and kept their checks. In K2 the three nodes now refuse the call, and in K3 the
 operator runs `curlew recover`. Both restore with `cp`, so they no longer show the block-device case.
