@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use curlew_protocol::frame::ServerFrame;
 use curlew_types::{
-    CallError, CallResult, Cursor, Epoch, ErrorOutcome, GapReason, Payload, RoomAddress, Seq, SessionId,
-    SystemCode,
+    Branch, CallError, CallResult, Cursor, Epoch, ErrorOutcome, GapReason, Payload, RoomAddress, Seq,
+    SessionId, SystemCode,
 };
 use rand::Rng;
 
@@ -99,10 +99,13 @@ impl ClientCore {
                 if let Some(id) = ping_id {
                     self.watches.handle_probe_answer(now, id, behind, &mut self.notifications);
                 }
-                self.branch = branch.or(self.branch);
                 connection.clock = (time_ms, now);
                 connection.liveness.record_heartbeat(now);
-                if let Some(cursor) = cursor.filter(|_| connection.resume == Resume::Done) {
+                let cursor = cursor.filter(|_| connection.resume == Resume::Done);
+                if branch.is_some() {
+                    self.enter_branch(branch);
+                }
+                if let Some(cursor) = cursor {
                     self.finish_record();
                     self.advance_stream(cursor);
                 }
@@ -167,9 +170,17 @@ impl ClientCore {
         });
         self.abandon_mutations_of_other_issuers();
         self.enter_epoch(epoch);
-        self.branch = branch;
+        self.enter_branch(branch);
         self.schedule_token_refresh(now, token_expires_ms);
         self.start_resume(now, 0);
+    }
+
+    /// Another branch may follow a rollback, and the resume verifies only the records through the stream's cursor.
+    fn enter_branch(&mut self, branch: Option<Branch>) {
+        if branch.is_none() || branch != self.branch {
+            self.rooms.limit_earlier_gaps(self.stream_cursor.map_or(Seq(0), |cursor| cursor.position.seq));
+        }
+        self.branch = branch;
     }
 
     /// Starts a new session if the epoch changed: the old one's outcomes may have been lost.
@@ -185,6 +196,7 @@ impl ClientCore {
             self.abandon_request(id, error.clone());
         }
         self.epoch = epoch;
+        self.rooms.limit_earlier_gaps(Seq(0));
         self.save_identity();
         self.session = SessionId(self.rng.random());
         (self.newest_cursor, self.gap_seq) = (None, Seq(0));
@@ -354,10 +366,10 @@ impl ClientCore {
             (self.newest_cursor, self.gap_seq) = (None, Seq(0));
         }
         self.gap_seq = self.gap_seq.max(seq);
-        self.rooms.record_gap(&rooms, seq);
+        self.rooms.record_gap(&rooms, reason, seq);
         let mut rooms_by_subscription = BTreeMap::<RequestId, Vec<RoomAddress>>::new();
         for room in rooms {
-            for &id in self.rooms.get_subscribers(&room) {
+            for id in self.rooms.get_subscribers(&room) {
                 rooms_by_subscription.entry(id).or_default().push(room.clone());
             }
         }

@@ -39,10 +39,10 @@ impl ClientCore {
     fn deliver_event(&mut self, Event { position, room, name, data }: Event) {
         let cursor = Cursor { epoch: self.epoch, position, branch: self.branch };
         self.advance_stream(cursor);
-        let Some(ids) = self.rooms.get_recipients(&room, position.seq) else { return };
-        self.ignored_event_count += u64::from(ids.is_empty());
+        self.ignored_event_count += u64::from(self.rooms.get_subscribers(&room).next().is_none());
+        let ids = self.rooms.get_recipients(&room, position.seq);
         let item = SubscriptionItem::Event(RoomEvent { room, name, data, cursor, is_record_end: true });
-        let items = ids.iter().zip(std::iter::repeat_n(item, ids.len()));
-        self.notifications.extend(items.map(|(&id, item)| Notification::Item { id, item }));
+        let items = ids.clone().zip(std::iter::repeat_n(item, ids.count()));
+        self.notifications.extend(items.map(|(id, item)| Notification::Item { id, item }));
     }
 }

@@ -275,7 +275,8 @@ export class CurlewClient {
         ...this.subject.saved,
         epoch: this.seenEpoch,
         cursor: this.streamCursor,
-        ...this.memberships.captureState(),
+        branchSuffix: this.branchSuffix,
+        ...this.memberships.captureState(this.rooms),
       }),
       allocateRequestId: () => this.requests.allocateId(),
       isConnected: () => this.transport.isOpen,
@@ -301,11 +302,12 @@ export class CurlewClient {
     // An imported state has only its cursor, which starts with the epoch.
     this.seenEpoch = state.epoch ?? state.cursor?.split("-")[0];
     this.streamCursor = state.cursor;
+    this.branchSuffix = state.branchSuffix ?? "";
     this.needsReadBarrier = true;
     const subscriptions = this.memberships.restoreSubscriptions(options.subscriptions ?? [], state);
-    for (const { rooms, listener, isResumed } of subscriptions) {
+    for (const { rooms, listener, isResumed, gapSeqs } of subscriptions) {
       if (isResumed) {
-        this.rooms.addSubscriber({ rooms, listener, hasLeft: false });
+        this.rooms.addSubscriber({ rooms, listener, hasLeft: false }, gapSeqs);
         continue;
       }
       this.join(rooms, listener).catch((error) => {
@@ -494,7 +496,7 @@ export class CurlewClient {
     this.isWelcoming = true;
     this.abandonMutationsOfOtherIssuers();
     if (epoch !== this.epoch) this.enterEpoch(epoch);
-    this.branchSuffix = branch === undefined ? "" : `-${branch}`;
+    this.enterBranch(branch);
     this.persistence?.handleWelcome();
     this.liveStore.sendWatches();
     this.isWelcoming = false;
@@ -502,11 +504,22 @@ export class CurlewClient {
     this.flushRequests();
   }
 
+  /** Another branch may follow a rollback, and the resume verifies only the records through the stream's cursor. */
+  private enterBranch(branch: number | undefined): void {
+    const suffix = branch === undefined ? "" : `-${branch}`;
+    if (branch === undefined || suffix !== this.branchSuffix)
+      this.rooms.limitEarlierGaps(Number(this.streamCursor?.split("-")[1] ?? 0));
+    this.branchSuffix = suffix;
+  }
+
   /** Starts a new session, because the old one's outcomes may have been lost with its epoch. */
   private enterEpoch(epoch: string): void {
     const isFirstEpoch = this.epoch === "";
     const oldSession = this.session;
-    if (epoch !== this.seenEpoch) this.persistence?.scheduleSave();
+    if (epoch !== this.seenEpoch) {
+      this.rooms.limitEarlierGaps(0);
+      this.persistence?.scheduleSave();
+    }
     this.epoch = this.seenEpoch = epoch;
     [this.newestPosition, this.gapSeq] = [undefined, 0];
     if (!isFirstEpoch) this.session = createSessionId();
@@ -562,7 +575,7 @@ export class CurlewClient {
 
   private handleFrame(frame: ServerFrame, messageLength: number): void {
     const { reply, joined, events, gap, left, heartbeat, results } = frame;
-    if (heartbeat?.branch !== undefined) this.branchSuffix = `-${heartbeat.branch}`;
+    if (heartbeat?.branch !== undefined) this.enterBranch(heartbeat.branch);
     if (heartbeat?.pingId !== undefined)
       this.delayProbe.handleAnswer(heartbeat.pingId, heartbeat.behind === true);
     if (results) this.observePosition(results);
@@ -594,8 +607,7 @@ export class CurlewClient {
       if (this.currentState.status === "closed" && !this.persistence) return false;
       const cursor = `${this.epoch}-${seq}-${index}${this.branchSuffix}`;
       this.advanceStream({ seq, cursor });
-      if (this.rooms.isInGap(room, seq)) continue;
-      for (const subscriber of this.rooms.listSubscribers(room)) {
+      for (const subscriber of this.rooms.listRecipients(room, seq)) {
         recipients.add(subscriber);
         this.notifySubscriber(subscriber, (listener) =>
           listener.onEvent?.({ room, name, data, seq, cursor }),

@@ -2,7 +2,7 @@
 
 import { overrideOptions } from "./options.ts";
 import type { PersistentSubscription } from "./persistence.ts";
-import type { Gap, JoinOptions } from "./rooms.ts";
+import type { Gap, JoinOptions, Rooms } from "./rooms.ts";
 import type { SavedState } from "./stored-value.ts";
 
 export interface RestoredSubscription {
@@ -10,6 +10,8 @@ export interface RestoredSubscription {
   listener: JoinOptions<unknown>;
   /** Whether it was in all of its rooms at the saved cursor. */
   isResumed: boolean;
+  /** The entry of `SavedState.gapSeqs` for each of `rooms`. */
+  gapSeqs: number[];
 }
 
 function listRooms(subscription: PersistentSubscription): string[] {
@@ -24,8 +26,8 @@ function countItems(items: string[]): Map<string, number> {
 
 /** A membership is named by its room, its query's name, and its index among those that have the same two. */
 export class Memberships {
-  /** Maps the name of each present membership to its room. */
-  private readonly rooms = new Map<string, string>();
+  /** Maps the name of each present membership to its room and its listener. */
+  private readonly rooms = new Map<string, { room: string; listener: JoinOptions<unknown> }>();
   /** The calls of `onGap` that are running or have failed. The saved state may lack the events that they reload. */
   private unhandledGapCount = 0;
   /** The reason of the last gap notice. */
@@ -35,10 +37,15 @@ export class Memberships {
 
   constructor(private readonly onGapHandled: () => void) {}
 
-  captureState(): Pick<SavedState, "rooms" | "memberships" | "hasGap" | "gapReason"> {
+  captureState(
+    joinedRooms: Rooms,
+  ): Pick<SavedState, "rooms" | "memberships" | "gapSeqs" | "hasGap" | "gapReason"> {
     const hasGap = this.hasSavedGap || this.unhandledGapCount > 0;
     const gapReason = hasGap ? this.gapReason : undefined;
-    return { rooms: [...this.rooms.values()], memberships: [...this.rooms.keys()], hasGap, gapReason };
+    const entries = [...this.rooms.values()];
+    const gapSeqs = entries.map(({ room, listener }) => joinedRooms.getGapSeq(room, listener));
+    const rooms = entries.map(({ room }) => room);
+    return { rooms, memberships: [...this.rooms.keys()], gapSeqs, hasGap, gapReason };
   }
 
   /** Returns `subscriptions` with listeners that keep their memberships current. */
@@ -48,6 +55,7 @@ export class Memberships {
   ): RestoredSubscription[] {
     this.gapReason = state.gapReason;
     const savedNames = state.memberships && new Set(state.memberships);
+    const savedGapSeqs = new Map(state.memberships?.map((name, index) => [name, state.gapSeqs?.[index]]));
     const savedCounts = countItems(state.rooms);
     const declaredCounts = countItems(subscriptions.flatMap(listRooms));
     // Without names, a subscription is known to have been in a room only if all of that room's were.
@@ -66,12 +74,11 @@ export class Memberships {
       const rooms = listRooms(subscription);
       const names = new Map(rooms.map((room) => [room, allocateName(room, subscription.query?.name)]));
       const addMemberships = () => {
-        for (const [room, name] of names) this.rooms.set(name, room);
+        for (const [room, name] of names) this.rooms.set(name, { room, listener });
       };
       const isResumed = [...names].every(([room, name]) => isSaved(room, name));
-      if (isResumed) addMemberships();
       this.hasSavedGap ||= isResumed && state.hasGap === true;
-      const listener = overrideOptions<JoinOptions<unknown>>(subscription, {
+      const listener: JoinOptions<unknown> = overrideOptions<JoinOptions<unknown>>(subscription, {
         timeoutMs: Infinity,
         onJoined: (...values) => {
           addMemberships();
@@ -83,7 +90,9 @@ export class Memberships {
           return subscription.onRemoved?.(removal);
         },
       });
-      return { rooms, listener, isResumed };
+      if (isResumed) addMemberships();
+      const gapSeqs = [...names.values()].map((name) => savedGapSeqs.get(name) ?? 0);
+      return { rooms, listener, isResumed, gapSeqs };
     });
   }
 

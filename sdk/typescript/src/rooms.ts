@@ -63,9 +63,21 @@ export interface Subscriber {
   hasLeft: boolean;
 }
 
+/** The last record of a room that a subscription's gap notices have covered, or 0. */
+interface GapBounds {
+  /** Of the notices of this connection. */
+  gapSeq: number;
+  /** Of those of earlier connections. A rollback may have reused these sequence numbers since. */
+  earlierGapSeq: number;
+}
+
+function getLastGapSeq({ gapSeq, earlierGapSeq }: GapBounds): number {
+  return Math.max(gapSeq, earlierGapSeq);
+}
+
 interface Room {
   /** The subscriptions whose `joined` has arrived. */
-  subscribers: Set<Subscriber>;
+  subscribers: Map<Subscriber, GapBounds>;
   /**
    * The unanswered joins and resumes that name the room. A `leave` sent meanwhile could take effect
    * before or after them, so none is sent until they are answered.
@@ -73,8 +85,6 @@ interface Room {
   pinCount: number;
   /** Whether the node has the connection in the room. */
   isMember: boolean;
-  /** The last record that this connection's gap notices have covered, or 0. */
-  gapSeq: number;
 }
 
 export class Rooms {
@@ -102,7 +112,7 @@ export class Rooms {
   }
 
   listSubscribers(address: string): Subscriber[] {
-    return [...(this.rooms.get(address)?.subscribers ?? [])];
+    return [...(this.rooms.get(address)?.subscribers.keys() ?? [])];
   }
 
   pinRooms(requestId: number, addresses: string[]): void {
@@ -118,24 +128,43 @@ export class Rooms {
     this.pins.delete(requestId);
   }
 
-  addSubscriber(subscriber: Subscriber): void {
-    for (const address of subscriber.rooms) {
-      const room = this.openRoom(address);
-      room.subscribers.add(subscriber);
-      // This subscriber has had no notice.
-      room.gapSeq = 0;
-    }
+  /** `savedGapSeqs` has the result of an earlier client's `getGapSeq` for each of the subscriber's rooms. */
+  addSubscriber(subscriber: Subscriber, savedGapSeqs: number[] = []): void {
+    for (const [index, address] of subscriber.rooms.entries())
+      this.openRoom(address).subscribers.set(subscriber, {
+        gapSeq: 0,
+        earlierGapSeq: savedGapSeqs[index] ?? 0,
+      });
   }
 
-  recordGap({ rooms, seq }: Gap): void {
-    this.updateRooms(rooms, (room) => {
-      room.gapSeq = seq;
+  recordGap({ rooms, reason, seq }: Gap): void {
+    this.updateGapBounds(rooms, (bounds) => {
+      // With another reason, the earlier notices were about another history.
+      if (reason !== "history_expired") bounds.gapSeq = bounds.earlierGapSeq = 0;
+      bounds.gapSeq = Math.max(bounds.gapSeq, seq);
     });
   }
 
-  /** Returns whether a gap notice has replaced the room's events of record `seq`, of which only a part may arrive. */
-  isInGap(address: string, seq: number): boolean {
-    return seq <= (this.rooms.get(address)?.gapSeq ?? 0);
+  /** Ends the gaps of earlier connections at `maxSeq`, because later records may not be those that they covered. */
+  limitEarlierGaps(maxSeq: number): void {
+    this.updateGapBounds(this.listAddresses(), (bounds) => {
+      bounds.earlierGapSeq = Math.min(bounds.earlierGapSeq, maxSeq);
+    });
+  }
+
+  /** Returns the last record of a room that the gap notices to `listener` have covered, or 0. */
+  getGapSeq(address: string, listener: JoinOptions<unknown>): number {
+    for (const [subscriber, bounds] of this.rooms.get(address)?.subscribers ?? [])
+      if (subscriber.listener === listener) return getLastGapSeq(bounds);
+    return 0;
+  }
+
+  /** Omits those for which a gap notice has replaced the events of record `seq`, of which only a part may arrive. */
+  listRecipients(address: string, seq: number): Subscriber[] {
+    const recipients: Subscriber[] = [];
+    for (const [subscriber, bounds] of this.rooms.get(address)?.subscribers ?? [])
+      if (seq > getLastGapSeq(bounds)) recipients.push(subscriber);
+    return recipients;
   }
 
   removeSubscriber(subscriber: Subscriber): void {
@@ -157,17 +186,24 @@ export class Rooms {
   resetConnection(): void {
     this.pins.clear();
     this.updateRooms(this.listAddresses(), (room) => {
-      room.pinCount = room.gapSeq = 0;
+      room.pinCount = 0;
       room.isMember = false;
     });
+    this.updateGapBounds(this.listAddresses(), (bounds) => {
+      bounds.earlierGapSeq = getLastGapSeq(bounds);
+      bounds.gapSeq = 0;
+    });
+  }
+
+  private updateGapBounds(addresses: string[], update: (bounds: GapBounds) => void): void {
+    for (const address of addresses) this.rooms.get(address)?.subscribers.forEach(update);
   }
 
   private openRoom(address: string): Room {
     const room = this.rooms.get(address) ?? {
-      subscribers: new Set(),
+      subscribers: new Map(),
       pinCount: 0,
       isMember: false,
-      gapSeq: 0,
     };
     this.rooms.set(address, room);
     return room;

@@ -35,6 +35,10 @@ export interface SavedState extends SavedSubject {
   rooms: string[];
   /** Names the subscription of each of `rooms`. A value that an older library wrote has none. */
   memberships?: string[] | undefined;
+  /** For each of `memberships`, the last record that its gap notices have covered, or 0. */
+  gapSeqs?: number[] | undefined;
+  /** The branch in which `gapSeqs` are valid, as in a cursor. */
+  branchSuffix?: string | undefined;
   /** Whether `appState` may lack events up to `cursor`, so that a resume needs a gap notice. */
   hasGap?: boolean | undefined;
   /** The reason of that notice. The default is `state_changed_after_close`. */

@@ -26,6 +26,8 @@ export class ScriptedNode {
   authorization: string | undefined;
   answersHello = true;
   answersPing = true;
+  /** Fields that replace those of the next `welcome` frames. */
+  welcomeFields: { epoch?: string; branch?: number } = {};
 
   /** Returns the URL for the client. */
   async listen(): Promise<string> {
@@ -75,7 +77,9 @@ export class ScriptedNode {
   }
 
   sendWelcome(): void {
-    this.sendFrame({ welcome: { name: "n1", epoch: "e", timeMs: 0, heartbeatMs: 60_000 } });
+    this.sendFrame({
+      welcome: { name: "n1", epoch: "e", timeMs: 0, heartbeatMs: 60_000, ...this.welcomeFields },
+    });
   }
 
   answerCall({ id }: ReceivedCall): void {

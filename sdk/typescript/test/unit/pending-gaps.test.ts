@@ -59,3 +59,33 @@ test("a gap notice stays saved while each client's synchronous listener closes i
   await resumeCopy(storage, onGap);
   expect(onGap.mock.calls).toMatchObject([[{ reason: "history_expired" }]]);
 });
+
+test.for([
+  ["the same branch", 0, [21]],
+  ["another branch, as after a rollback", 3_000_000_000, [13, 21]],
+] as const)("a handled gap notice and a restart in %s", async ([, branch, expectedSeqs]) => {
+  const storage = new TestStorage();
+  const subscriptions = [{ rooms: "other" }, { rooms: "feed" }, { rooms: "feed" }];
+  const first = await startAnn(storage, { subscriptions });
+  const oldSocket = await first.acceptConnection({ subject: "ann", branch: 0 });
+  oldSocket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+  oldSocket.deliverFrame({ joined: { id: 2, ...createPosition(1) } });
+  oldSocket.deliverFrame({ gap: { rooms: ["feed"], reason: "history_expired", seq: 20 } });
+  oldSocket.deliverFrame({ joined: { id: 3, ...createPosition(2) } });
+  oldSocket.deliverEvent("other", 12);
+  await vi.advanceTimersByTimeAsync(100);
+
+  const seqs: number[][] = [[], [], []];
+  const next = await startAnn(new TestStorage(storage.text), {
+    subscriptions: subscriptions.map(({ rooms }, index) => ({
+      rooms,
+      onEvent: ({ seq }) => seqs[index]?.push(seq),
+    })),
+  });
+  const socket = await next.acceptConnection({ subject: "ann", branch });
+  for (const { id } of socket.takeFrames("resume"))
+    socket.deliverFrame({ joined: { id, ...createPosition(12) } });
+  for (const seq of [12, 13, 21]) socket.deliverEvent("feed", seq);
+  socket.deliverEvent("other", 22);
+  expect(seqs).toEqual([[22], expectedSeqs, [12, 13, 21]]);
+});
