@@ -33,6 +33,7 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A time after the newest timeline's end reads an earlier timeline whose clock ran ahead. | Reproduced, and [fixed](bugs/time-reads-abandoned-timeline.md). |
 | A large manifest cannot be restored. | [Fixed](bugs/large-manifest-cannot-be-restored.md). |
 | A backup through one gateway declares a gap too early. | [Fixed](bugs/archive-errors-taken-for-absence.md), once the upgrade from 0.4.0 is finalized. |
+| After a second timeline ends, the gap before it is never filled. | Reproduced. [Fixed](bugs/second-gap-hides-first.md) after a recovery, and open after a second gap, whose returning member discards its log. |
 | On S3, a corrupted range file hides its intact copy. A file of a newer format counts as damaged. | [Fixed](bugs/archive-errors-taken-for-absence.md). |
 | A manifest that is corrupted in transit makes `--retain` delete range files. | [Fixed](bugs/prune-deletes-only-good-copy.md). |
 | An archive accepts an empty cluster after a restore from 0.3.0, or refuses its own after 4,096 leaders. | [Fixed](bugs/prune-deletes-only-good-copy.md). |
@@ -77,6 +78,8 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A handler that throws runs once more than `maxAttempts`. | Reproduced, and harmless. Its first run, with the response's record, is not counted. It changes nothing, and the origin got one request. |
 | A restore or a recovery changes the idempotency key of a cron action, or of a task that became an action. | [Fixed](bugs/restore-changes-cron-action-key.md). In a run, three such tasks, two of them equal, got three keys. |
 | A restored copy sends the tasks that a deploy turns into actions. | [Fixed](bugs/deploy-starts-action-in-restored-copy.md). |
+| A slow clock of the operator's machine dates a restore too early. | Reproduced, and [fixed](bugs/slow-clock-dates-restore-early.md) for `isUncertain`. Serial keys follow that clock as documented, and the run repeated none. |
+| `curlew resume` skips a restore's pause of an action that was dropped or became a task. | Reproduced, and [fixed](bugs/restore-pause-outlasts-action.md). |
 | A lost attempt ends as certain after a restore, or with status 0 or 429. | [Fixed](bugs/lost-attempt-ended-as-certain.md). A recovery before the upgrade is finalized is open. |
 | An action's fingerprint changes at a retry. | [Fixed](bugs/action-fingerprint-changed-with-attempts.md). |
 | Failed actions are never removed. | True, and [intended](bugs/failed-actions-exceed-documented-limit.md). |
@@ -89,6 +92,7 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | Interval tasks run missed occurrences without coalescing. | Refuted by reading. The guide allows it after a slow run, and the audit's check was [corrected](bugs/weakened-checks.md). |
 | A small task is overtaken because its declaration's last record was large. | [Fixed](bugs/prediction-reorders-tasks.md). |
 | Adding or dropping another presence leaves connected subjects offline. | [Fixed](bugs/presence-differed-from-connections.md). |
+| A second deploy right after a presence's rename loses its `onOffline` calls. | Reproduced, and [fixed](bugs/second-deploy-loses-renamed-presence.md). |
 | A short connection at the data limit gets neither presence function. | Refuted by a run, after that fix. |
 
 ## Clients and rooms
@@ -96,6 +100,7 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | Lead | Verdict |
 |---|---|
 | A restored mutation that times out commits after the new client's own. | Reproduced, and [open](bugs/restored-mutation-commits-late.md). |
+| A client whose provider changes from another issuer to its store's runs its queued calls as the owner. | Reproduced, and [fixed](bugs/unverified-client-changes-issuer.md). |
 | On a key-value storage, a killed client's mutations run after a later client's. | Seen by its tester, and as documented: such a client has ended only once its slot is adopted. |
 | A refused mutation keeps its time of first send. | [Fixed](bugs/unsent-mutation-expires-offline.md). |
 | A client that was frozen for an hour sends a mutation that has already expired. | Not tried. By reading, it does not run, and ends as `unknown`. |
