@@ -23,3 +23,8 @@ Server-Sent Events are unchanged. A gateway sends covered events on the same con
 references now say which events a reader of the raw stream ignores.
 
 **Tests.** `conformance/gaps.test.ts`, with an expected failure for the open case, and `pending-gaps.test.ts` for the restart.
+
+**A regression of that fix,** found by an independent model tester of the clients. If a persistent client ended while its `onGap` ran, the next one
+repeated the notice with the cursor's `seq`, but dropped events through the saved bound. A listener that reloads only through the notice's `seq` lost
+the events between the two. A repeated notice now lowers the saved bounds to its `seq`. The test is `pending-gaps.test.ts: after a repeated gap notice,
+a subscription gets every event past that notice's seq`.

@@ -674,7 +674,11 @@ export class CurlewClient {
       // The cursor that was sent stays, so that a gap notice lost behind this frame is repeated.
       this.rooms.unpinRooms(id, true);
       const { hasSavedGap, gapReason: reason = "state_changed_after_close" } = this.memberships;
-      if (hasSavedGap) this.handleGap({ rooms: this.rooms.listAddresses(), reason, seq });
+      if (hasSavedGap) {
+        // The unhandled notice may have had a higher `seq`, which no listener of this client gets.
+        this.rooms.limitEarlierGaps(seq);
+        this.handleGap({ rooms: this.rooms.listAddresses(), reason, seq });
+      }
       // A listener that has closed the client may not have reloaded the state.
       if (this.currentState.status !== "closed") this.memberships.hasSavedGap = false;
       this.finishResume();

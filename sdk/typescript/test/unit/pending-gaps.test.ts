@@ -89,3 +89,30 @@ test.for([
   socket.deliverEvent("other", 22);
   expect(seqs).toEqual([[22], expectedSeqs, [12, 13, 21]]);
 });
+
+test("after a repeated gap notice, a subscription gets every event past that notice's seq", async () => {
+  const storage = new TestStorage();
+  const rooms = ["feed", "other"];
+  const first = await startAnn(storage, { subscriptions: [{ rooms, onGap: () => new Promise(() => {}) }] });
+  const oldSocket = await first.acceptConnection({ subject: "ann", branch: 0 });
+  oldSocket.deliverFrame({ joined: { id: 1, ...createPosition(1) } });
+  oldSocket.deliverFrame({ gap: { rooms: ["feed"], reason: "history_expired", seq: 20 } });
+  oldSocket.deliverEvent("other", 12);
+  await vi.advanceTimersByTimeAsync(100);
+
+  const items: string[] = [];
+  const next = await startAnn(new TestStorage(storage.text), {
+    subscriptions: [
+      {
+        rooms,
+        onEvent: ({ seq }) => items.push(`event ${seq}`),
+        onGap: ({ seq }) => items.push(`gap ${seq}`),
+      },
+    ],
+  });
+  const socket = await next.acceptConnection({ subject: "ann", branch: 0 });
+  for (const { id } of socket.takeFrames("resume"))
+    socket.deliverFrame({ joined: { id, ...createPosition(12) } });
+  for (const seq of [12, 13, 21]) socket.deliverEvent("feed", seq);
+  expect(items).toEqual(["gap 12", "event 13", "event 21"]);
+});
