@@ -9,6 +9,9 @@ a second gap. Although the node had returned, an export of its records failed as
 
 **Cost.** While a member is down, the hold starts at the earliest such gap. Its limits of a day and 4 GiB are unchanged.
 
+**A regression of the fix**, found by an independent model tester of it. If the cluster was idle throughout timeline 2, the filled timeline 1 met both later ones at one record. `--until` refused that record as
+ambiguous, because it compared only two timelines. It now compares each with the next. `a_record_at_which_three_timelines_meet_is_not_ambiguous` shows it.
+
 **Still open.** That fix did not repair the run with two gaps. The backup now asks for the first one's records, but the leader lacks the log that the returning node needs. That node therefore fetches a checkpoint, and
 discards its own log, held segments included. Keeping them needs a log that is readable across a hole, which was not attempted. Points in time are lost, but no row.
 

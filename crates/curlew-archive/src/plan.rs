@@ -75,7 +75,7 @@ pub fn plan_restore(
         }));
     }
     // Two timelines that meet have the same record there.
-    if let [earlier, later] = candidates[..]
+    while let [earlier, later, ..] = candidates[..]
         && is_candidate(&later)
         && earlier.name.cluster_id == later.name.cluster_id
         && (earlier.end.seq, earlier.end.branch) == (later.bases[0].seq, later.bases[0].branch)

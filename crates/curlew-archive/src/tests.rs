@@ -210,6 +210,23 @@ async fn a_seq_of_two_histories_is_ambiguous_and_a_gap_is_not_covered() {
 }
 
 #[tokio::test]
+async fn a_record_at_which_three_timelines_meet_is_not_ambiguous() {
+    let fixture = Fixture::new().await;
+    fixture.add_base(1, 10, 1000, 1000).await;
+    fixture.add_log(1, 11, 20, 2000).await;
+    fixture.add_base(2, 20, 2000, 3000).await;
+    fixture.add_base(3, 20, 2000, 4000).await;
+    let plan_timeline_number = async || {
+        let timelines = list_timelines(&fixture.store).await.unwrap();
+        plan_restore(&timelines, Some(Point::Seq(Seq(20))), None).map(|plan| plan.timeline.number)
+    };
+    assert_eq!(plan_timeline_number().await.unwrap(), 3);
+    // Timeline 2 no longer ends at the base of timeline 3.
+    fixture.add_log(2, 21, 30, 3500).await;
+    assert!(plan_timeline_number().await.unwrap_err().to_string().contains("is ambiguous"));
+}
+
+#[tokio::test]
 async fn a_restored_timeline_covers_no_time_before_its_first_base_was_copied() {
     let fixture = create_one_timeline().await;
     fixture.add_base(2, 25, 250, 1000).await;
