@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, Cluster, create_session, run_nodes, wait_until
+from cluster import BINARY, TIMEOUT_S, Cluster, create_session, run_nodes, wait_until
 from fault_library import FaultLibrary
-from known_issues import check_known_issue, mark_known_issue, run_faulty_ledger, run_plain_ledger
+from known_issues import FaultyCluster, check_known_issue, mark_known_issue, run_faulty_ledger, run_plain_ledger
 from test_archive import create_cluster, follow_cluster, parse_items, parse_lines, stop_follower, wait_for_archive
 
 
@@ -220,6 +220,21 @@ def test_a_slow_clock_of_the_command_does_not_date_a_restore_too_early(tmp_path:
         url, headers = f"{cluster.urls[0]}/v1/admin", cluster.create_headers("admin")
         head = create_session().post(url, json={"archive": {"getHead": {}}}, headers=headers).json()
     assert head["restoredAtMs"] >= start_ms
+
+
+@mark_known_issue
+def test_one_fast_clock_of_three_nodes_does_not_date_a_restore_in_the_future(tmp_path: Path) -> None:
+    """Until that time, new actions get `isUncertain`, and an archive accepts a copy beside its source."""
+    backup, _ = create_backup_copies(tmp_path)
+    (tmp_path / "restored").mkdir()
+    cluster = FaultyCluster(tmp_path / "restored", 3)
+    cluster.faults.set_fault("wall_offset_s", 1800)
+    with run_nodes(cluster):
+        command = [BINARY, "restore", str(backup), f"--url={cluster.urls[0]}", f"--secret-file={cluster.secret_file}"]
+        subprocess.run(command, check=True, timeout=TIMEOUT_S)
+        url, headers = f"{cluster.urls[0]}/v1/admin", cluster.create_headers("admin")
+        head = create_session().post(url, json={"archive": {"getHead": {}}}, headers=headers).json()
+    check_known_issue(head["restoredAtMs"] <= time.time() * 1000, "the restore has the time of the fast clock")
 
 
 def test_resume_ends_a_restores_pause_of_a_former_action(tmp_path: Path) -> None:
