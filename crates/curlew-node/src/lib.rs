@@ -26,6 +26,7 @@ mod machine_thread;
 mod mailbox;
 mod memory_limit;
 mod metrics;
+mod mismatch_file;
 mod options;
 mod peer_loop;
 mod process;

@@ -33,6 +33,7 @@ use crate::link_poller::LinkPoller;
 use crate::logging::initialize_logging;
 use crate::machine_thread::spawn_machine;
 use crate::memory_limit::read_memory_limit_bytes;
+use crate::mismatch_file::attach_mismatch_file;
 use crate::options::{ServerOptions, count_cores};
 use crate::peer_loop::PeerLoop;
 use crate::rechecker::spawn_rechecker;
@@ -91,6 +92,9 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         ..TransportConfig::new(config.name.clone(), secret)
     };
 
+    let compiler = curlew_script::Compiler::new(!options.no_compile);
+    attach_mismatch_file(&compiler, &options.data_dir, env!("CARGO_PKG_VERSION"));
+
     // The router and the gateway start first, so that `/v1/status` answers while the disk is read.
     let router = Router::new(&config);
     let dispatcher = Arc::new(Dispatcher::new(
@@ -98,7 +102,7 @@ pub fn run_node(options: NodeOptions) -> Result<(), NodeError> {
         &metrics,
         router.get_receiver(),
         LinkPoller::new()?,
-        curlew_script::Compiler::new(!options.no_compile),
+        compiler,
         TopLevelBudgets::new(&config),
     ));
     spawn_shared_machine("router", router, |dispatcher| &dispatcher.router, &dispatcher);

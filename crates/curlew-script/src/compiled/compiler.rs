@@ -48,6 +48,7 @@ pub struct Compiler {
     programs: Mutex<Vec<(u128, Arc<OnceLock<CompileResult>>)>>,
     counters: Mutex<Vec<Arc<RunCounters>>>,
     sampler: OnceLock<Sampler>,
+    mismatch_listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Compiler {
@@ -69,7 +70,16 @@ impl Compiler {
     /// Disables compiled code, because a recheck on this node or on another has found it to differ from QuickJS.
     pub fn record_mismatch(&self) {
         self.disable();
-        self.has_mismatch.store(true, Ordering::Relaxed);
+        if !self.has_mismatch.swap(true, Ordering::Relaxed)
+            && let Some(listener) = self.mismatch_listener.get()
+        {
+            listener();
+        }
+    }
+
+    /// Has the first [`Self::record_mismatch`] call `listener`, on its thread. Only the first `listener` is kept.
+    pub fn set_mismatch_listener(&self, listener: impl Fn() + Send + Sync + 'static) {
+        self.mismatch_listener.get_or_init(|| Box::new(listener));
     }
 
     /// Returns whether [`Self::record_mismatch`] was called.
