@@ -56,4 +56,14 @@ These stay open, each with a test that is expected to fail:
 | The kernel of a paused leader completes a request after the handler. | A paused process closes no socket. | `no_request_of_a_paused_leader_is_completed_after_its_handler` |
 | An HTTP/2 request that has timed out during a loss of packets arrives after the handler, with `isUncertain`. | Only a reset removes bytes from the shared socket, and it would make the connection's other requests uncertain. | `no_request_is_completed_after_its_timeout` |
 
+Three attempts at these were built and undone:
+
+| Attempt | It fixed | It broke |
+|---|---|---|
+| A former leader keeps its attempts when its lease expires. | With both followers paused for 6 s, the handler got status 200 in place of 0. | When the followers then elected a leader without it, the origin read a whole request of 300 kB after the handler. With the cancellation, it does not. |
+| An HTTP/2 request that times out resets its connection. | `no_request_is_completed_after_its_timeout` | Another request on the connection ended unanswered, and an upload that the origin had answered early was cut off at 65,535 bytes. |
+| It resets only a connection without another request in flight. | The same test, but no request that shares its connection | That upload was still cut off, with a certain outcome. |
+
+Keeping only the attempts whose bytes the origin has acknowledged was not built, and neither was a reset that also waits for such uploads. Nor was a longer time to stop: a supervisor's SIGKILL ends any wait, and is then a crash.
+
 The tester also found that [`deploy --allow-drop` removed a started occurrence](deploy-drops-started-action.md).

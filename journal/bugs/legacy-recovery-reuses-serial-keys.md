@@ -14,4 +14,7 @@ Skipping also in clusters that 0.4.0 has written to was rejected. They have prob
 
 **Still open.** A restore of 0.3.0 founded a cluster with one epoch, as `init` did. Once its first log is compacted and its history has expired, its files are those of a cluster that has lost nothing. Only a skip in every upgraded cluster could cover it. `test_a_cluster_that_0_3_0_restored_does_not_assign_a_lost_serial_key` is expected to fail.
 
+That skip was built for every cluster with an untagged epoch to which no later release has written, and the test then passed. It was undone for its cost. It takes the keys of clusters that lost nothing past 32 bits, and it does
+not run on the documented path of one release at a time, on which 0.4.0 writes first.
+
 **Test.** `only_the_first_record_after_a_legacy_recovery_skips_keys` in `curlew-state`.

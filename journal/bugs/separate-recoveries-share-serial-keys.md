@@ -37,8 +37,18 @@ earlier. A cluster that is recovered twice within 35 minutes is two blocks ahead
 |---|---|
 | `separate_recoveries_at_the_first_cluster_version_assign_different_keys` | The upgrade from 0.4.0 is not finalized. |
 | `a_recovery_passes_the_keys_of_an_abandoned_one_whose_clock_was_fast` | The later recovery starts below the earlier one's keys, by 2,048 for each millisecond by which its clock shows less. It reuses one only after that many inserts. A recovery that knows of the earlier one has a margin of 105 minutes. |
-| `a_restore_passes_the_keys_of_a_cluster_that_was_recovered_twice_after_its_backup` | The restore reuses a key only after enough inserts to close the distance, which shrinks by 2,048 each millisecond. Two other rules were considered, and not built. If a recovery skipped by an earlier time, it would start below a restore that it does not know of. If it skipped only up to the time, two separate recoveries of a cluster that is ahead would again give the same first key. |
+| `a_restore_passes_the_keys_of_a_cluster_that_was_recovered_twice_after_its_backup` | The restore reuses a key only after enough inserts to close the distance, which shrinks by 2,048 each millisecond. |
 
 Neither of the first two cases has a complete fix. A recovery that never heard of another has the same files, command and clock whether that one did not happen, or happened with a clock that was ahead by any amount. So it picks the same start in
 all those runs, and for some amount the other's keys are just above it. At version 1, the recovered nodes may all run 0.4.0, whose skip is fixed. That leaves two narrower cases without such an argument: version 1 with an
 upgraded leader, and a fast clock of a recovery that the later one knows of.
+
+Three other rules were built, run against `serial_skips` and three further cases, and undone:
+
+| Rule | Result |
+|---|---|
+| A recovery skips by a time that is four blocks earlier. | The restore passes the two recoveries. But a recovery starts below a restore of one second earlier that it does not know of, which the present rule passes. |
+| A recovery skips only up to the time, or else keeps its epoch's one block. | The restore still starts below the second recovery. Two separate recoveries of a recovered cluster, a second apart, no longer get separate keys. |
+| Each abandoned recovery adds 16 blocks in place of 3. | It passes the test's fast clock, but not one that is a day ahead. It also starts 16 blocks above a restore at the same time, in place of 3, which widens the third case. |
+
+No fixed margin covers every clock. Passing the abandoned recovery's actual keys was not built. Its leader chooses them at the first write, so a member can know of that recovery without having them.
