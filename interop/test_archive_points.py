@@ -1,13 +1,26 @@
 """`--until` gives the state that the cluster had at that point, or fails."""
 
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from cluster import Cluster, run_cluster, run_nodes, wait_until
+import requests
+
+from cluster import (
+    BINARY,
+    FIRST_CLIENT_PORT,
+    FIRST_PEER_PORT,
+    TIMEOUT_S,
+    Cluster,
+    create_session,
+    run_cluster,
+    run_nodes,
+    wait_until,
+)
 from fault_library import FaultLibrary
 from known_issues import check_known_issue, mark_known_issue, poll_condition, run_faulty_ledger, run_plain_ledger
 from test_archive import (
@@ -224,13 +237,50 @@ def test_a_time_exports_no_later_write_after_a_stall_that_the_backup_did_not_fol
     assert export_items(target, f"--until={format_time(later_time_ms)}") == later_items
 
 
+def send_note(url: str, headers: dict[str, str]) -> str | None:
+    """Calls a mutation once, and returns the code of its error, if any."""
+    with create_session() as session:
+        body = session.post(f"{url}/v1/call/addNote", json={"text": ""}, headers=headers, timeout=TIMEOUT_S).json()
+    return str(body["error"]["code"]) if "error" in body else None
+
+
+@mark_known_issue
 def test_a_token_stays_valid_when_a_slow_clock_is_corrected_by_more_than_its_lifetime(tmp_path: Path) -> None:
     with run_faulty_ledger(tmp_path, 1) as (ledger, faults):
-        for _ in range(3):
+        # On a busy machine, the next status may precede the call.
+        for _ in range(40):
             faults.set_fault("wall_offset_s", -48 * HOUR_S)
             wait_until(lambda: is_time_stalled(ledger), "cluster time stands still")
             faults.clear_fault("wall_offset_s")
-            # Each call asserts that it is not refused.
-            for _ in range(20):
-                ledger.put_item()
+            code = send_note(ledger.cluster.urls[0], ledger.headers)
+            check_known_issue(code != "token_expired", "the correction expired a valid token")
+            wait_until(lambda: send_note(ledger.cluster.urls[0], ledger.headers) is None, "a call commits")
             wait_until(lambda: not is_time_stalled(ledger), "cluster time advances")
+
+
+def test_a_gateway_with_a_slow_clock_refuses_a_token_that_expired_during_its_suspension(tmp_path: Path) -> None:
+    faults, lifetime_s = FaultLibrary(tmp_path / "faults"), 3
+    faults.set_fault("wall_offset_s", -600)
+    with run_plain_ledger(tmp_path) as ledger, ExitStack() as stack:
+        cluster, secret_flag = ledger.cluster, f"--secret-file={ledger.cluster.secret_file}"
+        address, node = f"{cluster.host}:{FIRST_CLIENT_PORT + 1}", cluster.processes[0]
+        flags = [f"--listen={address}", f"--nodes={cluster.host}:{FIRST_PEER_PORT}", secret_flag]
+        with faults.preload_library():
+            gateway = stack.enter_context(subprocess.Popen([BINARY, "gateway", *flags]))
+        stack.callback(gateway.kill)
+
+        def is_serving() -> bool:
+            with suppress(requests.ConnectionError):
+                return send_note(f"http://{address}", ledger.headers) is None
+            return False
+
+        wait_until(is_serving, "the gateway serves")
+        flags = ["--subject=ann", "--role=admin", f"--ttl={lifetime_s}s", secret_flag]
+        token = subprocess.check_output([BINARY, "token", *flags], text=True).strip()
+        # The node sends no status, and the gateway's monotonic clock omits the pause.
+        for process in (node, gateway):
+            process.send_signal(signal.SIGSTOP)
+        time.sleep(lifetime_s + 3)
+        faults.set_fault("monotonic_offset_s", -lifetime_s - 2)
+        gateway.send_signal(signal.SIGCONT)
+        assert send_note(f"http://{address}", {"Authorization": f"Bearer {token}"}) == "token_expired"

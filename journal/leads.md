@@ -57,7 +57,7 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A delayed admin request runs after its command has failed. | [Fixed](bugs/late-admin-command.md). |
 | A jump of cluster time beside one slow clock expires outcomes, history and rate windows early. | [Fixed](bugs/slow-clock-among-two-voters.md). |
 | After a forward step of all clocks, a new call gets `call_expired`, and then commits. | Refuted by a run. After each of six steps of two hours, the first attempt's outcome was `unknown`, and its retry committed once. |
-| A valid token gets `token_expired` just after a single node's clock is corrected forward by two hours. | Reproduced, and [fixed](bugs/clock-correction-expires-tokens.md). |
+| A valid token gets `token_expired` just after a single node's clock is corrected forward by two hours. | Reproduced, and [open](bugs/clock-correction-expires-tokens.md). |
 | Many short pauses count towards a call's time limit. | Reproduced, and no wrong answer. A node that ran for 2 ms in every 32 rejected a call of 0.35 s with `time_limit_exceeded`. Calls of up to 0.1 s committed. |
 | A mutation's access function that throws adds a record. | Reproduced, and [open](bugs/throwing-access-function-adds-record.md). |
 | A deploy's list of breaking changes omits a removed or moved endpoint. | Reproduced, and [fixed](bugs/deploy-omits-removed-endpoint.md). |

@@ -6,9 +6,10 @@
 
 **Cause.** A gateway checks `exp` against its system clock plus the lead that cluster time had at the last status. Until the next status, which comes every 100 ms, the corrected clock and the old lead counted the step twice.
 
-**Fix.** The verifier also stores the difference between the system clock and the monotonic clock. If that has since grown by 1 s or more, the growth does not count towards cluster time (`verifier.rs`). The process's own
-clock still counts. The check for a gateway credential had the same sum, and uses the same function. Limiting the extrapolation to a fixed time was rejected, because a paused process with a slow clock would accept expired tokens.
+**A fix that was undone.** The verifier also stored the difference between the system clock and the monotonic clock, and did not count its growth towards cluster time. An independent model tester of that fix suspended a standalone
+gateway whose clock was 10 minutes slow, with a preloaded library that made the monotonic clock omit the pause. Tokens that expired during the pause then committed mutations, in 2 of 2 runs. Release 0.4.0 refuses them.
 
-**Cost.** Two more readings of a clock for each check of an expiry. A suspension of the machine that its monotonic clock omits counts as a step, so until the next status only the process's own clock covers that time.
+**Why it is open.** Until the next status, a process's clocks show the same for a correction as for a suspension, and no node checks the expiry of a mutation's token. A short refusal is the smaller harm. Limiting the extrapolation to
+a fixed time has the same flaw. A complete fix would hold such a request until a fresh status arrives.
 
-**Test.** `test_a_token_stays_valid_when_a_slow_clock_is_corrected_by_more_than_its_lifetime`, which failed before.
+**Tests.** `test_a_token_stays_valid_when_a_slow_clock_is_corrected_by_more_than_its_lifetime` is expected to fail. `test_a_gateway_with_a_slow_clock_refuses_a_token_that_expired_during_its_suspension` failed with the fix.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use curlew_types::{CallError, ClusterSecret, Payload, SystemCode};
 use jsonwebtoken::Algorithm;
@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 
 use crate::token::{
     Identity, KeyFingerprint, TokenKey, TokenParts, check_expiry, check_length, convert_to_ms,
-    create_invalid_token_error, read_unix_time_ms,
+    create_invalid_token_error,
 };
 
 /// The total length of the cached tokens. The cache is emptied when it is full.
@@ -24,8 +24,6 @@ pub(crate) const MAX_REFRESH_DELAY: Duration = Duration::from_secs(300);
 const ROUNDING_MARGIN_MS: u64 = 5;
 /// The cluster time's lead until a node has served the process.
 const UNKNOWN_LEAD_MS: i64 = i64::MIN;
-/// A smaller difference between the system clock's and the monotonic clock's progress is no step.
-const MIN_CLOCK_STEP_MS: i64 = 1000;
 
 /// Verifies the tokens that a process's own secret cannot: an outside login service's, or all of them if it
 /// has only a gateway credential.
@@ -70,27 +68,6 @@ struct ClusterTime {
     recorded_ms: AtomicU64,
     /// How far it was ahead of this process's clock. It is negative if it was behind.
     lead_ms: AtomicI64,
-    /// The system clock's time minus the monotonic time since `started_at`, when `lead_ms` was stored.
-    clock_offset_ms: AtomicI64,
-    started_at: Instant,
-}
-
-impl ClusterTime {
-    fn read_monotonic_ms(&self) -> i64 {
-        self.started_at.elapsed().as_millis() as i64
-    }
-
-    /// Returns the cluster time at this process's Unix time `now_ms`, once it is known. A forward step of the system
-    /// clock since the last record does not count, or the correction of a slow clock would add to its lead.
-    fn estimate_time_ms(&self, now_ms: u64) -> Option<u64> {
-        let recorded_offset_ms = self.clock_offset_ms.load(Ordering::Acquire);
-        let lead_ms =
-            Some(self.lead_ms.load(Ordering::Relaxed)).filter(|lead_ms| *lead_ms != UNKNOWN_LEAD_MS)?;
-        // The record reads the clocks in the opposite order, so that no pause between two readings counts as a step.
-        let step_ms = read_unix_time_ms().cast_signed() - self.read_monotonic_ms() - recorded_offset_ms;
-        let lead_ms = if step_ms < MIN_CLOCK_STEP_MS { lead_ms } else { lead_ms.saturating_sub(step_ms) };
-        Some(now_ms.saturating_add_signed(lead_ms).max(self.recorded_ms.load(Ordering::Relaxed)))
-    }
 }
 
 /// What was derived from one generation of the keys.
@@ -125,12 +102,7 @@ impl TokenVerifier {
             "a gateway credential needs an authority"
         );
         let state = Arc::new(RwLock::new(VerifierState::new(&secret, 0)));
-        let cluster_time = Arc::new(ClusterTime {
-            recorded_ms: 0.into(),
-            lead_ms: UNKNOWN_LEAD_MS.into(),
-            clock_offset_ms: 0.into(),
-            started_at: Instant::now(),
-        });
+        let cluster_time = Arc::new(ClusterTime { recorded_ms: 0.into(), lead_ms: UNKNOWN_LEAD_MS.into() });
         Self { state, secret, authority, cluster_time }
     }
 
@@ -145,16 +117,15 @@ impl TokenVerifier {
         self.cluster_time
             .lead_ms
             .store(cluster_time_ms.wrapping_sub(now_ms).cast_signed(), Ordering::Relaxed);
-        let monotonic_ms = self.cluster_time.read_monotonic_ms();
-        self.cluster_time
-            .clock_offset_ms
-            .store(read_unix_time_ms().cast_signed() - monotonic_ms, Ordering::Release);
     }
 
     /// Returns the time against which `exp` and `nbf` are checked: the later of this process's Unix time `now_ms` and the
     /// cluster time. So neither a slow clock here nor a cluster time that stands still prolongs a token.
     pub(crate) fn get_token_time_ms(&self, now_ms: u64) -> u64 {
-        now_ms.max(self.cluster_time.estimate_time_ms(now_ms).unwrap_or(0))
+        let ClusterTime { recorded_ms, lead_ms } = &*self.cluster_time;
+        now_ms
+            .saturating_add_signed(lead_ms.load(Ordering::Relaxed).max(0))
+            .max(recorded_ms.load(Ordering::Relaxed))
     }
 
     /// Fails if the verified `identity` has expired by this process's Unix time `now_ms`, or by the cluster time.
@@ -213,7 +184,12 @@ impl TokenVerifier {
         now_ms: u64,
         timeout: Duration,
     ) -> Result<Identity, CallError> {
-        self.verify_at(token, self.cluster_time.estimate_time_ms(now_ms).unwrap_or(now_ms), timeout)
+        let ClusterTime { recorded_ms, lead_ms } = &*self.cluster_time;
+        let time_ms = match lead_ms.load(Ordering::Relaxed) {
+            UNKNOWN_LEAD_MS => now_ms,
+            lead_ms => now_ms.saturating_add_signed(lead_ms).max(recorded_ms.load(Ordering::Relaxed)),
+        };
+        self.verify_at(token, time_ms, timeout)
     }
 
     fn verify_at(&self, token: &str, time_ms: u64, timeout: Duration) -> Result<Identity, CallError> {
