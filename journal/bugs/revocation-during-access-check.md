@@ -33,8 +33,9 @@ the token would have got it just before the revocation. The gateway's revoked li
 `a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_that_its_rule_reads` was expected to fail before.
 `a_revoked_token_extends_a_permit_only_briefly_and_only_over_allowed_events_before_its_first_revocation` checks the limits on a raw link.
 
-## Limits
+## Open
 
-A listener does not wait for a room whose permit was evicted, or lost in a switch of nodes.
+A listener does not wait for a room whose permit was evicted, or lost in a switch of nodes. An independent model tester revoked a listener while its gateway's node restarted. It missed the revoking record's event in 3 of 3 runs. With the
+cluster secret, or on 0.4.0, which has no permits, it got the event in all 3. `a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_node_restart` is expected to fail.
 
 A connection with a join or a token refresh in progress does not wait either, because that operation holds its stream and cannot finish.

@@ -263,6 +263,21 @@ fn a_rename_passes_on_its_subjects_after_a_second_deploy() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a reused name keeps the subjects of a renamed presence")]
+fn a_rename_passes_on_its_subjects_after_a_second_deploy_reuses_the_former_name() {
+    let mut fixture = Fixture::with_online_subject();
+    fixture.deploy_presences(&[COURIERS]);
+    fixture.deploy_presences(&[COURIERS, "drivers: { roles: ['merchant'] }"]);
+    let calls = fixture.run_tracker(120);
+    assert_eq!(calls.len(), 1, "{calls:?}");
+    assert_eq!(
+        calls,
+        ["couriers.onOffline"],
+        "known issue: a reused name keeps the subjects of a renamed presence"
+    );
+}
+
+#[test]
 fn the_drop_of_a_presence_needs_permission_before_its_rename_has_passed_on_the_subjects() {
     let mut fixture = Fixture::with_online_subject();
     fixture.deploy_presences(&[COURIERS]);

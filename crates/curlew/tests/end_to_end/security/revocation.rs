@@ -3,6 +3,8 @@
 use std::io::{BufRead, BufReader};
 use std::time::Instant;
 
+use rustix::process::Signal;
+
 use super::refusals::Session;
 use super::withdrawn_access::{SOURCE, expect_message, join_rooms, post_message};
 use super::*;
@@ -107,18 +109,33 @@ export const countBans = query({ access: "public", handler: (ctx) => ctx.db.coun
 export const revokeSubject = mutation({
   args: { subject: t.string() },
   handler(ctx, { subject }) {
-    emitAll(ctx, { addresses: ["desk"], text: "revoked" });
+    emitAll(ctx, { addresses: ["desk", "lobby"], text: "revoked" });
     ctx.revoke(subject);
   },
 });
 "#;
 
-/// Revokes 20 listeners at `url` in turn, each just after a write to the row that its room's rule reads. Returns how many
-/// missed the event of the revoking record.
+/// Returns whether `socket` gets the event of `revokeSubject` before it closes with `token_revoked`.
+fn read_last_event(socket: &mut Socket) -> bool {
+    let mut has_event = false;
+    loop {
+        let frame = socket.read_any_frame();
+        has_event |= frame["events"]["items"][0][3] == "revoked";
+        if let Some(closed) = frame.get("closed") {
+            assert_eq!(closed["error"]["code"], "token_revoked");
+            return has_event;
+        }
+    }
+}
+
+/// Revokes at least 20 listeners at `url` in turn, each just after a write to the row that its room's rule reads. Returns
+/// how many were closed within 1 s without the event of the revoking record. It returns 0 only once a listener got it.
 fn count_missed_events(cluster: &LocalCluster, url: &str, has_watch: bool) -> usize {
     let (secret, admin) = (read_secret(cluster), create_caller(cluster, "root", "admin"));
     let mut session = Session::open(&cluster.urls()[0], Some(&mint_token(&secret, "root", "admin")));
-    let is_event_missed = |&round: &u64| {
+    let (mut delivered_count, mut missed_count) = (0, 0);
+    // Returns whether any round so far was conclusive.
+    let mut run_round = |round: u64| {
         let subject = format!("user{round}");
         let seat = |id: u64| json!({"id": id, "subject": subject, "isActive": true});
         admin.call("putSeat", seat(2 * round + 1));
@@ -133,18 +150,18 @@ fn count_missed_events(cluster: &LocalCluster, url: &str, has_watch: bool) -> us
         session.send_mutation(round, (1, 0), "putSeat", seat(2 * round));
         session.send_mutation(round, (2, 1), "revokeSubject", json!({"subject": subject}));
         (0..2).for_each(|_| assert_eq!(session.socket.read_frame("reply")["error"], Value::Null));
-        let mut has_event = false;
-        loop {
-            let frame = socket.read_any_frame();
-            has_event |= frame["events"]["items"][0][3] == "revoked";
-            if let Some(closed) = frame.get("closed") {
-                assert_eq!(closed["error"]["code"], "token_revoked");
-                // A gateway waits for only 1 s, which an overloaded machine can exceed.
-                return !has_event && sent_at.elapsed() < Duration::from_secs(1);
-            }
-        }
+        let has_event = read_last_event(&mut socket);
+        delivered_count += usize::from(has_event);
+        // A gateway waits for only 1 s, which an overloaded machine can exceed.
+        missed_count += usize::from(!has_event && sent_at.elapsed() < Duration::from_secs(1));
+        delivered_count + missed_count > 0
     };
-    (0..20).filter(is_event_missed).count()
+    let mut rounds = 0..;
+    for round in rounds.by_ref().take(19) {
+        run_round(round);
+    }
+    wait_until("a listener gets its last event", || run_round(rounds.next().unwrap()));
+    missed_count
 }
 
 fn start_revoking_application() -> LocalCluster {
@@ -168,6 +185,28 @@ fn a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_write_
         let (_gateway, url) = start_restricted_gateway(&cluster);
         assert_eq!(count_missed_events(&cluster, &url, has_watch), 0, "has_watch: {has_watch}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a revoked token gets no new permit for its last events")]
+fn a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_node_restart() {
+    let mut cluster = start_revoking_application();
+    let (gateway, url) = start_restricted_gateway(&cluster);
+    let (secret, admin) = (read_secret(&cluster), create_caller(&cluster, "root", "admin"));
+    let mut socket = join_rooms(&url, Some(&mint_token(&secret, "ann", "driver")), &["lobby"]);
+    post_message(&admin, &["lobby"], "before");
+    expect_message(&mut socket, "lobby", "before");
+    // The revocation commits before the gateway has its new link.
+    gateway.send_signal(Signal::STOP);
+    cluster.nodes_mut()[0].kill().unwrap();
+    cluster.start_all().unwrap();
+    cluster.wait_until_ready().unwrap();
+    create_caller(&cluster, "root", "admin").call("revokeSubject", json!({"subject": "ann"}));
+    gateway.send_signal(Signal::CONT);
+    assert!(
+        read_last_event(&mut socket),
+        "known issue: a revoked token gets no new permit for its last events"
+    );
 }
 
 #[test]
