@@ -11,8 +11,6 @@ import pytest
 
 from cluster import Cluster, run_nodes, wait_until
 from known_issues import wait_for_nodes
-from test_archive import export_items, list_timelines, run_offline
-from test_archive_faults import run_ledger, stop_only_holder
 
 PREVIOUS_BINARY = os.environ.get("CURLEW_PREVIOUS_BIN")
 pytestmark = pytest.mark.skipif(PREVIOUS_BINARY is None, reason="CURLEW_PREVIOUS_BIN is not set")
@@ -77,26 +75,3 @@ def test_an_upgraded_leader_finds_an_action_that_0_4_0_started(mixed_cluster: Cl
     assert call_pay(mixed_cluster) == "pending"
     mixed_cluster.run_command("upgrade", "finalize")
     assert call_pay(mixed_cluster) == "pending"
-
-
-def test_a_node_gets_an_archives_records_from_an_upgraded_member_before_the_finalization(tmp_path: Path) -> None:
-    directory, target = tmp_path / "archive", str(tmp_path / "archive")
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("cluster.BINARY", PREVIOUS_BINARY)
-        with run_ledger(tmp_path, 3) as ledger:
-            cluster = ledger.cluster
-            patch.undo()
-            upgrade_node(cluster, 2)
-            seq = stop_only_holder(ledger, directory)
-            cluster.start_node(2)
-            cluster.stop_node(1, signal.SIGTERM)
-            # n1 returns to 0.4.0, which cannot decode the request for the records.
-            patch.setattr("cluster.BINARY", PREVIOUS_BINARY)
-            cluster.start_node(1)
-            patch.undo()
-            wait_for_nodes(cluster)
-            flags = [f"--url={cluster.urls[0]}", f"--secret-file={cluster.secret_file}"]
-            assert run_offline("backup", target, *flags).returncode == 0
-            cluster.run_command("verify")
-    assert len(list_timelines(target)) == 1
-    assert export_items(target, f"--until={seq}") == ledger.compute_items(seq)

@@ -13,12 +13,13 @@ By reading: a deleted marker made an intact archive unreadable, and an unreadabl
 
 Having the node name the members' URLs was rejected, because a backup behind a gateway may not reach them. Waiting without a limit for a silent member was rejected, because no later record is archived meanwhile. Having `finalize` refuse while an old backup runs was not needed.
 
-**Cost.** Two new peer messages. With a member that is down or runs 0.4.0, a real gap starts its timeline 30 s later. Every member that has a forwarded page sends it.
+**Cost.** Two new peer messages, which need cluster version 2. Before that version, or with a member down, a real gap starts its timeline 30 s later. Every member that has a forwarded page sends it.
 
-**Before an upgrade is finalized.** An independent model tester of the operator's tools gave an unfinalized cluster's backup one URL, of a node that had fetched a checkpoint. The archive got a gap, as on 0.4.0, and the
-warning named a member that was never asked. A node now asks at version 1 too. Release 0.4.0 logs a warning for the message and drops it, so a member that runs it, also after a rollback, counts as silent, and a
-read that nobody answers takes 5 s. Asking only the members that report this release was not needed. Records that only a member of 0.4.0 has still need its URL, as the warning says, because that release has no such message.
-The tests are `a_node_without_a_record_asks_a_member_before_the_finalization`, and `test_a_node_gets_an_archives_records_from_an_upgraded_member_before_the_finalization`, which has a node of 0.4.0.
+**Open until an upgrade is finalized.** An independent model tester of the operator's tools gave an unfinalized cluster's backup one URL, of a node that had fetched a checkpoint. The archive got a gap, as on 0.4.0, and the
+warning named a member that was never asked. A node of 0.4.0 cannot decode the question, so it cannot be sent before version 2. The warning now says to list every node. `a_node_without_a_record_asks_a_member_before_the_finalization` is expected to fail.
+
+390b51c9 asked at version 1 anyway, and filled the gap beside a node of 0.4.0, which dropped each question with a warning. It was undone, because a rolling upgrade sends no message that the previous release
+cannot decode. Asking only members that report this release has the same fault just after a rollback.
 
 A member that alone has the records, and stays down for longer, [fills the gap when it returns](records-before-recovery-not-archived.md).
 

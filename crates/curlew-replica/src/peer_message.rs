@@ -63,7 +63,7 @@ pub enum PeerMessage {
     Releases(ReleaseReport),
     /// Asks the leader to finalize an upgrade.
     RaiseClusterVersion(VersionRaise),
-    /// Asks for batches that an archive needs and the sender lacks. Release 0.4.0 logs a warning and drops it.
+    /// Asks for batches that an archive needs and the sender lacks. It needs [`ClusterVersion::SECOND`].
     ReadBatches {
         /// The first record.
         from: Seq,
