@@ -39,7 +39,8 @@ no longer count, so that a client that has vanished does not delay each drain.
 **Cost.** A client that reads nothing, and whose last frames fit the kernel's buffers, can delay a drain by 10 s. A reply can still be lost if its link times out in those seconds, or on a system other than Linux.
 A client that has acknowledged the reply, but reads it over 1 s later, gets an error for its next write.
 
-**Test.** `a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply`.
+**Test.** `a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply`. It failed in 91 of 600 runs, with 100 at once: the reply overtook the event that was to close the client's window, so the
+kernel held nothing and the gateway rightly closed. The test now waits for the event's first bytes.
 
 ## Open: a slow link behind a proxy
 

@@ -111,6 +111,11 @@ fn a_drain_keeps_a_socket_open_while_the_kernel_holds_its_reply() {
     let mut socket = TestSocket(tungstenite::client(url, TcpStream::from(stream)).unwrap().0).join_room("a");
     // The event exceeds the client's window, but it and the reply fit the gateway's send buffer.
     let epoch = gateway.cluster.lock().commit(&["a"], &json!("x".repeat(8_000))).epoch;
+    // A reply that overtook the event would fit the client's window.
+    wait_until(|| {
+        let mut input = [0; 512];
+        socket.0.get_ref().peek(&mut input).unwrap() == input.len()
+    });
     send_mutation(&mut socket, epoch);
     wait_until(|| !gateway.cluster.lock().outcomes.is_empty());
     let handle = gateway.handle.take().unwrap();
