@@ -161,3 +161,31 @@ if the host withheld over 30 s of CPU from its run.
 | `transfer`, Zipf, thousand writes a second | (238), (250), 248 | (172), 236, 221 |
 
 `transfer` on hot keys is again 11% slower by the medians, and has not been profiled. Against the one undisturbed run of 5aa3838, `peak` has 3 to 8% more latency and 8 to 11% more CPU.
+
+### The final comparison of 0.5.0
+
+5aa3838 ran alternately with beb4f55b, and for `hot-room` with ccb1f7b7, three times each on 32 cores. The host withheld at most 27 s of CPU from a run. No run had a violation or a failed call.
+
+```sh
+curlew-bench peak --rows 2000000 --duration-s 10
+curlew-bench failover --rows 1000000 --tasks 400000 --connections 15000 --kills 2 --duration-s 14
+curlew-bench transfer --duration-s 6
+curlew-bench hot-room --rows 700000 --duration-s 6
+```
+
+| | 5aa3838 | 0.5.0 |
+|---|--:|--:|
+| `peak`, write p50, ms | 4.28, 4.37, 4.38 | 4.58, 4.40, 4.29 |
+| `peak`, write p99, ms | 8.1, 9.6, 7.8 | 8.8, 7.8, 7.7 |
+| `peak`, server cores | 8.3, 8.6, 8.6 | 9.1, 8.8, 8.4 |
+| `failover`, write p50, ms | 2.54, 2.58, 2.59 | 2.73, 2.77, 2.72 |
+| `failover`, write p99, ms | 14.1, 15.1, 17.4 | 16.1, 17.9, 18.2 |
+| `failover`, longest write stall, ms | 13, 16, 17 | 14, 16, 16 |
+| `failover`, server cores | 7.8, 7.8, 8.0 | 8.3, 8.4, 8.5 |
+| `transfer`, both halves, thousand writes a second | 302, 293, 303 | 282, 290, 299 |
+| `hot-room`, delivery p99, ms | 114, 111, 123 | 111, 134, 107 |
+| `hot-room`, write p99, ms | 14.3, 13.2, 14.4 | 13.4, 14.3, 12.6 |
+
+Only the median latency and the CPU time of `failover` lie wholly outside the range of 5aa3838. No cost was profiled.
+
+The upgrade above ran once more, from 5aa3838 to ccb1f7b7, with no violation, failed call or gap. Its longest write stall was 89 ms.

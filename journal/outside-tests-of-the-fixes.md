@@ -102,9 +102,43 @@ tests of restored revocations was narrowed. `check_typed_value` still excuses a 
 Six tests failed once or twice while the host took about 40% of the CPU time. Three were corrected: that retry, a fault test whose token expired before its first join, and the top level
 of `packages_app`, which now runs before the concurrent tests. Three are unchanged: the demo's events, a presence after a lost gateway, and a refresh of a token of 3 s.
 
+## Three testers of e042a753
+
+| Part | Covered | Finds |
+|---|---|--:|
+| The core | 20 recorded runs with 1.35 million records, 438 faults, 47 recoveries and 28 restores. They had TLS, rotations of the secret, the data limit, and upgrades and downgrades. | 2 |
+| Clients and connectors | 11 runs under faults with about 300,000 records and 11 million events, and 166 persistent clients that were killed or closed | 2 |
+| The operator's tools | 45,000 writes through 271 restarts, wipes and changes of release, and 422 deploys against a model | 4 |
+
+No record lost a confirmed write outside a forced recovery or a restore. Both finds of the core were also the operator's, which leaves six. Five are fixed:
+[old copies and silent pauses](bugs/old-copies-count-as-complete.md), [a started action's key](bugs/action-started-before-finalization-has-no-key.md),
+[a live list's `seq`](bugs/load-more-lowers-seq.md), and, except across a change of leader, [events after their gap notice](bugs/events-follow-their-gap-notice.md).
+A backup with one URL still leaves a gap before an upgrade is finalized. Five leads of these and other testers all reproduced, so reading still finds bugs.
+
+## Nine testers of the final fixes
+
+| Fixes | Regressions | Other finds |
+|---|---|---|
+| The servers' untested repairs | An action's timeout broke a pooled connection. | A drain behind a proxy loses a reply, which is open. |
+| The clients' untested repairs, and the chart | A polyfill of `Intl` lost its receiver. | A Python set was split at its comma. Stalled adopters delayed each other. |
+| Access functions and revoked listeners | Through a gateway of 0.4.0, a `not_executed` call committed. | |
+| Serial keys after a recovery | A restore kept a pending skip. A restore after two recoveries starts below their keys, which is open. | Stalled time gave two recoveries one key. |
+| Started actions and live lists | A list kept a `seq` from before a restore. | A restarted leader looked slow. |
+| Archives and restores | A record of three timelines was refused. One fast node dates a restore, which is open. | |
+| Tokens and presence | Expired tokens worked after a suspension, so [that fix was undone](bugs/clock-correction-expires-tokens.md). | A reused presence name, and a revoked listener across a node's restart. Both are open. |
+| Gap notices | A repeated notice was too short. | |
+| The last repairs | None | Storing a compiler mismatch blocks the router during a hung sync. Calls still succeeded. |
+
+The finds that are not marked as open were repaired by their testers. The next testers tried those repairs, some only by their scripts and tests.
+
+These testers also read the changed tests, and judged five looser. The demo's test resumes its stream after `unavailable`. A deploy's test waits for a follower's new limit.
+A recovery's first serial key has no upper bound, because it depends on the time. The test of a batch's search would pass if that search returned. The test of a corrected clock, which is
+now expected to fail, checks fewer calls. The simulator's operator passes `--latest-copies`, so no seed moves directories without it. `check_typed_value` now confirms its duplicate key.
+
 ## The simulator
 
-Seeds 0 to 11,999 passed on 9cfdea8b. The planted bugs were checked only for still matching the source.
+The 74 planted bugs were caught on e042a753. A sweep of 854857d1 failed in 11 of 1,200 seeds, [because its operator never resumed actions](bugs/old-copies-count-as-complete.md), after runs
+of 300 seeds had passed. Seeds 0 to 22,999 passed on 465715c6, and seeds 0 to 99,999 on ba670be2.
 
 ## Leads
 

@@ -38,4 +38,5 @@ the token would have got it just before the revocation. The gateway's revoked li
 A listener does not wait for a room whose permit was evicted, or lost in a switch of nodes. An independent model tester revoked a listener while its gateway's node restarted. It missed the revoking record's event in 3 of 3 runs. With the
 cluster secret, or on 0.4.0, which has no permits, it got the event in all 3. `a_revoked_listener_of_a_gateway_credential_gets_its_last_event_after_a_node_restart` is expected to fail.
 
-A connection with a join or a token refresh in progress does not wait either, because that operation holds its stream and cannot finish.
+A connection with a join or a token refresh in progress does not wait either, because that operation holds its stream and cannot finish. No fix was attempted.
+`a_listener_that_is_revoked_during_a_token_refresh_gets_its_last_event` is expected to fail.

@@ -52,6 +52,9 @@ Three more runs at 9f270011, after the queue stopped skipping clients that still
 and 9.7 s, and 55, 30 and 25% late deliveries. That is worse. The host withheld 748, 253 and 73 s of CPU from them, and the figures fall in that order, so they do not show how much of it
 that change costs.
 
+On an idle host, the commits before and after that change (b394a129, e042a753) ran alternately, three times each. All settled, with a delivery p99 of 4.7 to 6.3 s and of 4.8 to 5.6 s, so
+the host was the cause. Two runs at ccb1f7b7 had no violation or failed write, 7 and 4 failed reads, a write p99 of 7.2 and 4.7 s, and 15 and 3% late deliveries in the other zones.
+
 ## Tests
 
 `server::tls::tests` and `a_handshake_is_not_evicted_for_its_time_in_a_queue` in `curlew-gateway`. All five fail with the queue removed. The port range has no

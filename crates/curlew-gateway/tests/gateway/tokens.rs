@@ -151,6 +151,22 @@ fn revocation_of_a_token_that_awaits_its_check_closes_the_connection() {
     assert_eq!(simulation.read_transcript(0, 10), ["closed token_revoked"]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: a refresh holds a revoked listener's last event")]
+fn a_listener_that_is_revoked_during_a_token_refresh_gets_its_last_event() {
+    let mut simulation = start_listener(mint_token("ann", &[], OLD_TIME_MS, HOUR), "a");
+    simulation.cluster.nodes[0].is_busy = true;
+    simulation.send(0, ClientFrame::Authenticate { token: mint_token("ann", &[], OLD_TIME_MS, HOUR * 2) });
+    simulation.cluster.commit(&["a"], &json!(null));
+    simulation.cluster.revoke_subject("ann", OLD_TIME_MS);
+    simulation.run_for_ms(10);
+    simulation.cluster.nodes[0].is_busy = false;
+    let transcript = simulation.read_transcript(0, 2_000);
+    assert_eq!(transcript.last().unwrap(), "closed token_revoked");
+    assert!(transcript.len() > 1, "known issue: a refresh holds a revoked listener's last event");
+    assert_eq!(transcript, ["a 1", "closed token_revoked"]);
+}
+
 /// Revokes a listener of room `a` whose event 2 awaits an access check. The node's verdicts wait in the result until
 /// [`deliver_verdicts`] is called.
 fn revoke_held_listener(is_banned: bool) -> (Simulation, Rc<RefCell<Vec<LinkResponse>>>) {
