@@ -55,3 +55,15 @@ Tests, which fail on the first fix: `a_queue_that_is_past_a_lowered_limit_and_it
 | As in 0.4.0, no due occurrence or retry was queued past the limit, even if it would free data. | Queueing adds a few bytes. | Those bytes pass the limit, once for each stored task. A recurring action still waits, because each of its claims adds a copy. |
 
 Tests: `a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_the_reserve`, `a_new_leader_gets_no_credit_that_stored_responses_have_used` and `a_due_action_starts_while_the_data_is_past_its_limit`.
+
+## A new leader's first version
+
+**Found by** the test `responses_stay_within_the_reserve_of_the_size_limit_and_requests_resume_with_capacity`, which failed once in the full suite, and in 2 of 300 runs with 60 at once. The data ended up to 0.9 MB past the reserve.
+
+**Cause.** A restarted leader started its actions on a version that lacked the last records of its log. That version had more free capacity, which became the term's credit and was never taken back.
+
+**A wrong guess.** Replies were thought to precede their records' versions. Two changes for that left 6 of 900 and 8 of 1,200 runs failing, and were dropped. A trace of the budget showed the cause.
+
+**Fix.** A leader starts its actions and presence once it has applied its log, as its executor does. It keeps them for the term.
+
+**Test.** `a_new_leader_starts_its_actions_only_once_it_has_applied_the_earlier_records`.

@@ -365,6 +365,7 @@ impl Driver {
             term: status.term,
             members: members.collect(),
             leader_commit_index: status.leader_commit_index,
+            writable_after: status.writable.map(|writable| writable.last_index),
             has_majority: status.has_majority,
             is_settled: status.is_settled,
             is_removed: status.is_removed,

@@ -69,6 +69,11 @@ impl IntegrationFeed {
         }
     }
 
+    /// Returns whether the machine was last told that the node leads in `term`.
+    pub fn has_term(&self, term: (Epoch, Term)) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.term == term)
+    }
+
     pub fn get_presence_request(&self) -> Option<Arc<PresenceRequest>> {
         self.leadership.as_ref()?.presence.clone()
     }

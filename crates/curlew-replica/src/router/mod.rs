@@ -139,6 +139,8 @@ pub struct ConsensusView {
     pub(crate) term: Term,
     pub(crate) members: Vec<MemberStatus>,
     pub(crate) leader_commit_index: LogIndex,
+    /// While this node accepts proposals, the end of the log when that began.
+    pub(crate) writable_after: Option<LogIndex>,
     pub(crate) has_majority: bool,
     pub(crate) is_settled: bool,
     pub(crate) is_removed: bool,
@@ -209,6 +211,7 @@ impl Router {
             term: Term(0),
             members: config.peers.iter().map(describe_peer).collect(),
             leader_commit_index: LogIndex(0),
+            writable_after: None,
             has_majority: false,
             is_settled: false,
             is_removed: false,
@@ -496,8 +499,11 @@ impl Router {
         if std::mem::replace(&mut self.batch_interval, interval) != interval {
             outbox.push(Output::Executor(ExecutorInput::SetBatchInterval(interval)));
         }
-        let term =
-            (self.consensus.role == Role::Leader).then_some((self.consensus.epoch, self.consensus.term));
+        // A version without an earlier term's records would give the actions capacity that those have used.
+        let is_caught_up = self.consensus.writable_after.is_some_and(|index| index <= self.applied_index);
+        let term = (self.consensus.role == Role::Leader)
+            .then_some((self.consensus.epoch, self.consensus.term))
+            .filter(|term| is_caught_up || self.integrations.has_term(*term));
         self.integrations.handle_tick(term, &self.version, &mut self.random, outbox);
         let ConsensusView { leader, members, .. } = &*self.consensus;
         self.integrations.report_succession(&self.name, leader.as_ref(), members, &self.version, outbox);

@@ -58,6 +58,7 @@ pub(super) fn create_view(now: Duration) -> Box<ConsensusView> {
         term: Term(1),
         members: vec![member],
         leader_commit_index: LogIndex(1),
+        writable_after: Some(LogIndex(1)),
         has_majority: true,
         is_settled: true,
         is_removed: false,
@@ -81,6 +82,33 @@ fn start_router() -> Router {
     ];
     run_router(&mut router, NOW, inputs);
     router
+}
+
+#[test]
+fn a_new_leader_starts_its_actions_only_once_it_has_applied_the_earlier_records() {
+    let source = r#"import { action } from "@curlew/server";
+        export const notify = action({ request: () => ({ url: "http://localhost" }) });"#;
+    let mut state = curlew_state::State::new();
+    state.set_epoch(super::EPOCH, Default::default());
+    let version = super::deploy_source(state, source, "", 0).publish();
+    let (mut router, mut now) = (Router::new(&create_config()), NOW);
+    let mut check_leadership = |applied_index, writable_after: Option<u64>| {
+        now += Duration::from_secs(1);
+        let view = ConsensusView { writable_after: writable_after.map(LogIndex), ..*create_view(now) };
+        let inputs = vec![
+            RouterInput::Applied { version: version.clone(), index: LogIndex(applied_index), records: None },
+            RouterInput::Consensus(Box::new(view)),
+        ];
+        run_router(&mut router, now, inputs).iter().any(|output| {
+            matches!(output, Output::Integrations(crate::IntegrationsInput::SetLeadership(Some(_))))
+        })
+    };
+    assert!(!check_leadership(2, None));
+    assert!(!check_leadership(2, Some(3)));
+    assert!(check_leadership(3, Some(3)));
+    // A refused proposal or a failed handover does not end the term's attempts.
+    assert!(check_leadership(3, None));
+    assert!(check_leadership(3, Some(9)));
 }
 
 #[test]
