@@ -17,6 +17,7 @@ had no run of their own. [Earlier leads about recovery and elections](bugs/leads
 | A repeated `member readmit` says that the cluster lacks no record. | Refuted by runs. |
 | Kept files lose rows after `recover --from`, or a restart during a readmission. | Refuted by runs. |
 | The kept files of a forked log are incomplete. | Refuted by a run. Two forked nodes, of which one had restarted, each kept all 20 lost writes when `recover` let them rejoin. `member readmit` was not reached, because no majority was left. |
+| `member readmit` succeeds, but the node fetches an abandoned epoch's checkpoint, and needs the command again. | Seen three times in simulator seed 71632 at ba670be2, until that epoch's other node was readmitted. The node kept its files each time. Not tried on real processes. |
 | A recovery leaves out a recently added member that runs. | Refuted by a run. |
 | A recovery beside a restore, or with directories of 0.3.0, loses rows. | Refuted by runs. |
 | A gateway forgets its epoch after another `--listen`, or beside a damaged file. | [Fixed](bugs/gateway-serves-retired-epoch.md). |

@@ -138,7 +138,15 @@ now expected to fail, checks fewer calls. The simulator's operator passes `--lat
 ## The simulator
 
 The 74 planted bugs were caught on e042a753. A sweep of 854857d1 failed in 11 of 1,200 seeds, [because its operator never resumed actions](bugs/old-copies-count-as-complete.md), after runs
-of 300 seeds had passed. Seeds 0 to 22,999 passed on 465715c6, and seeds 0 to 99,999 on ba670be2.
+of 300 seeds had passed. Seeds 0 to 22,999 passed on 465715c6.
+
+On ba670be2, 99,996 of seeds 0 to 99,999 passed. Two independent model readers traced the other four, and saw no lost write or wrong answer before each stopped. No check was changed, and their corrections have not been run.
+
+| Seed | Failure | Diagnosis | Proposed correction |
+|---|---|---|---|
+| 95321, 95471 | A gateway never becomes ready. | The open bug of [an abandoned epoch](bugs/abandoned-epoch-gives-no-gap.md). In 95471 only a gateway had followed it. | The operator restarts that epoch's gateways and clients, as the manual says. |
+| 35525 | A sealed node takes part without a command. | Probably the check: it misses a rollback of a node that is being removed, and assigns its old seal to the new epoch. | `record_boot` learns of each rollback from `damage_disk`. |
+| 71632 | The operator never finishes, although all members are ready. | Probably the operator: it waits for the retirement of an epoch that committed its first entry and never served. | `is_given_up` accepts an epoch that never served. |
 
 ## Leads
 
