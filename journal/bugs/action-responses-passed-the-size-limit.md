@@ -64,6 +64,8 @@ Tests: `a_new_leader_starts_actions_if_other_data_ends_in_the_last_response_of_t
 
 **A wrong guess.** Replies were thought to precede their records' versions. Two changes for that left 6 of 900 and 8 of 1,200 runs failing, and were dropped. A trace of the budget showed the cause.
 
-**Fix.** A leader starts its actions and presence once it has applied its log, as its executor does. It keeps them for the term.
+**Fix.** A leader claims attempts only once it has applied its log.
+
+**A regression on the way.** The first fix delayed the whole leadership of actions. An independent model tester of it lost responses in 10 of 10 handovers with syncs of 1 s, because the successor did not renew the former leader's lease in time. Now only new claims wait.
 
 **Test.** `a_new_leader_starts_its_actions_only_once_it_has_applied_the_earlier_records`.

@@ -67,6 +67,7 @@ pub(super) struct ActionDispatcher {
     /// The claims of the calls that have failed. They may have committed, or may still commit.
     unconfirmed_claims: Vec<Vec<ClaimId>>,
     is_stopping: bool,
+    is_behind: bool,
     /// Nothing is claimed or probed before it.
     select_at: Duration,
     check_orphans_at: Duration,
@@ -96,7 +97,7 @@ impl ActionDispatcher {
             self.due_steps.pop_first();
             self.start_step(version, claim, calls);
         }
-        if now >= self.select_at && !self.is_stopping {
+        if now >= self.select_at && !self.is_stopping && !self.is_behind {
             let response_count = self.response_budget.count_storable_responses(version);
             let find_next = |id: &TaskId| version.find_queued_action(TaskId(id.0 + 1));
             let mut actions = BTreeSet::from_iter(std::iter::successors(find_next(&TaskId(0)), find_next));
@@ -107,6 +108,11 @@ impl ActionDispatcher {
             }
             self.queues.retain(|_, queue| !queue.is_idle());
         }
+    }
+
+    /// Claims no attempt while `is_behind`, since a version without an earlier term's records has capacity that they have used.
+    pub fn set_behind(&mut self, is_behind: bool) {
+        self.is_behind = is_behind;
     }
 
     /// Claims no further attempt.

@@ -21,10 +21,11 @@ pub(crate) struct IntegrationFeed {
 }
 
 impl IntegrationFeed {
-    /// Tells the machine whether the node leads, and in which `term`.
+    /// Tells the machine whether the node leads, in which `term`, and whether it `is_caught_up` with its log.
     pub fn handle_tick(
         &mut self,
         term: Option<(Epoch, Term)>,
+        is_caught_up: bool,
         version: &Version,
         random: &mut impl Rng,
         outbox: &mut Outbox,
@@ -40,7 +41,9 @@ impl IntegrationFeed {
                 (!request.presences.is_empty() || version.has_stored_subjects())
                     .then(|| Arc::new(PresenceRequest { generation: random.random(), ..request }))
             });
-            Leadership { term, presence }
+            let was_caught_up =
+                previous.as_ref().is_some_and(|previous| previous.term == term && previous.is_caught_up);
+            Leadership { term, presence, is_caught_up: is_caught_up || was_caught_up }
         });
         if previous.is_some() || self.leadership.is_some() {
             outbox.push(Output::Integrations(IntegrationsInput::SetLeadership(self.leadership.clone())));
@@ -67,11 +70,6 @@ impl IntegrationFeed {
             self.succession = succession.clone();
             outbox.push(Output::Integrations(IntegrationsInput::SetSuccession(succession)));
         }
-    }
-
-    /// Returns whether the machine was last told that the node leads in `term`.
-    pub fn has_term(&self, term: (Epoch, Term)) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| leadership.term == term)
     }
 
     pub fn get_presence_request(&self) -> Option<Arc<PresenceRequest>> {

@@ -66,6 +66,8 @@ pub enum IntegrationsInput {
 pub struct Leadership {
     term: (Epoch, Term),
     presence: Option<Arc<PresenceRequest>>,
+    /// Whether the node has applied the records of the earlier terms.
+    pub(crate) is_caught_up: bool,
 }
 
 /// Who can commit the outcomes of a node's attempts after its leadership.
@@ -311,6 +313,7 @@ impl Integrations {
         if self.is_stopping {
             self.actions.stop_claiming();
         }
+        self.actions.set_behind(self.leadership.as_ref().is_none_or(|leadership| !leadership.is_caught_up));
         self.actions.advance_attempts(now, version, calls);
         if let Some(tracker) = &mut self.presence {
             tracker.expire_listings(now, time_ms);

@@ -499,12 +499,10 @@ impl Router {
         if std::mem::replace(&mut self.batch_interval, interval) != interval {
             outbox.push(Output::Executor(ExecutorInput::SetBatchInterval(interval)));
         }
-        // A version without an earlier term's records would give the actions capacity that those have used.
         let is_caught_up = self.consensus.writable_after.is_some_and(|index| index <= self.applied_index);
-        let term = (self.consensus.role == Role::Leader)
-            .then_some((self.consensus.epoch, self.consensus.term))
-            .filter(|term| is_caught_up || self.integrations.has_term(*term));
-        self.integrations.handle_tick(term, &self.version, &mut self.random, outbox);
+        let term =
+            (self.consensus.role == Role::Leader).then_some((self.consensus.epoch, self.consensus.term));
+        self.integrations.handle_tick(term, is_caught_up, &self.version, &mut self.random, outbox);
         let ConsensusView { leader, members, .. } = &*self.consensus;
         self.integrations.report_succession(&self.name, leader.as_ref(), members, &self.version, outbox);
         self.query_wait = self.queries.take_mean_wait();

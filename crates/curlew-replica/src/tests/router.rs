@@ -99,14 +99,17 @@ fn a_new_leader_starts_its_actions_only_once_it_has_applied_the_earlier_records(
             RouterInput::Applied { version: version.clone(), index: LogIndex(applied_index), records: None },
             RouterInput::Consensus(Box::new(view)),
         ];
-        run_router(&mut router, now, inputs).iter().any(|output| {
-            matches!(output, Output::Integrations(crate::IntegrationsInput::SetLeadership(Some(_))))
-        })
+        let find_leadership = |output| match output {
+            Output::Integrations(crate::IntegrationsInput::SetLeadership(leadership)) => leadership,
+            _ => None,
+        };
+        // The leadership itself does not wait, because it renews the former leader's lease on its attempts.
+        run_router(&mut router, now, inputs).into_iter().find_map(find_leadership).unwrap().is_caught_up
     };
     assert!(!check_leadership(2, None));
     assert!(!check_leadership(2, Some(3)));
     assert!(check_leadership(3, Some(3)));
-    // A refused proposal or a failed handover does not end the term's attempts.
+    // A refused proposal or a failed handover does not stop the term's claims.
     assert!(check_leadership(3, None));
     assert!(check_leadership(3, Some(9)));
 }
